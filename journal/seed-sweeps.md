@@ -50,7 +50,7 @@ was not tried: it would delay users' traces, and an agent can stay away longer.
 
 Seed 157 took a host with an agent for unmonitored. That agent was away for 26 s, and came back during a slice. The express lane's linker began with its first new batch, so the pause was told to nobody
 until the main lane came to it. Meanwhile the host seemed to vouch for that time, and its callees took its requests for forwarded ones. The emptied disk had no part in it. The lane's book is now told where such a host left off:
-`an_express_linker_tells_of_the_pause_of_an_agent_that_returns_within_its_slice`. By reading, a host's batches that are announced before a new linker's first step still lack the pause before them, in either lane. No seed has shown that.
+`a_live_linker_tells_of_the_pause_of_an_agent_that_returns_within_its_live_window`. By reading, a host's batches that are announced before a new linker's first step still lack the pause before them, in either lane. No seed has shown that.
 
 ## The nine
 
@@ -73,7 +73,7 @@ The seeds stay as plain tests. `coverage.rs` in the fault tests aims the same fa
 `backlogs_that_are_shipped_at_unequal_speeds_leave_traces_whole` once had 117 of 4,525 traces in pieces, for seed 74. The last agent was catching up at six times real time, a shipment each second. The slice
 closed when it was 9.7 s behind, since only 10 s counts as behind. The main lane then had the present, where a trace that can still be in time keeps its deadline of 7.2 s, and gave that agent up 0.15 s before
 its next shipment. A slice now stays open for up to 4 s while an awaited agent is 6.5 to 12 s behind, and that seed has no pieces. The first form asked only the main lane, and seed 73 with the same outage
-still had pieces: that agent had just shipped into the slice, so the main lane saw it as queued. `a_slice_lingers_briefly_for_an_agent_that_is_about_to_be_in_time` holds the rule.
+still had pieces: that agent had just shipped into the slice, so the main lane saw it as queued. `a_live_window_lingers_briefly_for_an_agent_that_is_about_to_be_in_time` holds the rule.
 
 ## A true reason that the judge rejects
 
@@ -94,7 +94,7 @@ A late call now goes by its address if nearly all calls there join.
 
 That left the root, which seed 1,000,002 then showed for a NAT on a cluster that was cut up in its sixth second. A span whose other side may be forgotten now proves nothing and counts as no miss.
 At a new address it says `peer_unproven`, but only if a monitored service does such work, or each late call to a database would be marked. Both have scenes in `latecomers.rs`.
-In that seed the call had been lost in a restart of 0.6 s at the start of a slice, of which the express lane knew nothing: `an_express_linker_tells_of_a_brief_restart_at_the_start_of_its_slice`.
+In that seed the call had been lost in a restart of 0.6 s at the start of a slice, of which the express lane knew nothing: `a_live_linker_tells_of_a_brief_restart_at_the_start_of_its_live_window`.
 
 ## Very late spans, and one dated ahead
 
@@ -111,7 +111,7 @@ These failed on `57777cce`, and were traced and mended there. The scenes of the 
 
 The burst on full links once denied two stored calls. The express lane told the main one of an incomplete trace's spans as it assembled that trace. Its commits were queued, the slice ended, and the trace was
 fenced off. When the main lane linked those spans again, the first side of a call met its partner's stale record and was `sealed_apart`, and the second met nobody. They are now told after the commit.
-`a_trace_that_a_slices_end_fences_off_is_not_taken_for_sealed` has lossy agents and slow disks. With the fault planted, two seeds of six showed it, and those are the test's. Starved processors hardly did, since few commits are then queued.
+`a_trace_that_a_live_windows_end_fences_off_is_not_taken_for_sealed` has lossy agents and slow disks. With the fault planted, two seeds of six showed it, and those are the test's. Starved processors hardly did, since few commits are then queued.
 
 ## The last sweeps
 

@@ -7,7 +7,7 @@ from the batches, since that simulator cannot list them. The write-off test foun
 
 | test | on `5aeb9ab` |
 | --- | --- |
-| `writing_off_a_pack_gives_up_only_its_own_spans` | Fails on its first seed: the blob held 1 span, and all 72 that were pending were written off |
+| `writing_off_a_log_object_gives_up_only_its_own_spans` | Fails on its first seed: the blob held 1 span, and all 72 that were pending were written off |
 | `the_hosts_of_dead_agents_are_still_known_after_the_nodes_restart` | Fails on seed 41: 235 times a complete trace takes a host with an agent for unmonitored |
 | `agents_that_are_far_behind_from_their_start_are_known_from_their_first_contact` | Fails on seed 43: complete traces lack 7 stored callees and 5 stored callers, and take a known host for unmonitored 5 times |
 | `a_host_that_floods_names_is_refused_alone_and_a_stored_batch_never` | Fails: one host gets 497,102 names in, and is refused only when the table is full for all |

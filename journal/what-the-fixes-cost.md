@@ -102,5 +102,5 @@ Every miss was marked `agent_dropped`. On `production` they rose from 44–59 a 
 | `cargo run --release -- demo` | Served the page and traces, and showed the incident. On SIGINT it exited 0, and left no process or data |
 | `cargo test --workspace --no-fail-fast` | **One failure, and not finished** when stopped after 630 s, of which 150 were the build. 1,057 had passed and 3 were ignored. It had reached `reqpath-store`, so the rest and the doc tests did not run |
 
-The failure was `traps::a_ten_minute_request_outlives_every_node_and_does_not_pin_the_feed` in `reqpath-faults`, at `verdict.prompt_complete.of > 0 && verdict.prompt_misses.is_empty()`.
+The failure was `traps::a_ten_minute_request_outlives_every_node_and_does_not_pin_the_ingest_log` in `reqpath-faults`, at `verdict.prompt_complete.of > 0 && verdict.prompt_misses.is_empty()`.
 Run apart from the rest at `1d7e1af`, 10 commits later, it passed twice. It was not run again at `216d3cc`, so it was either mended or fails only at times.

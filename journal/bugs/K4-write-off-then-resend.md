@@ -22,7 +22,7 @@
 
 **Cost.** One entry in a checkpoint's command for each host that falls quiet. Packs are kept for at least a second.
 
-**Tests.** `write_off.rs` in the fault simulation, and in `books/tests.rs` the tests of missing spans, unread reports, lost checkpoints and lost packs, and `the_feed_keeps_a_hosts_last_arrival_until_the_catalog_is_told_of_it`.
+**Tests.** `write_off.rs` in the fault simulation, and in `books/tests.rs` the tests of missing spans, unread reports, lost checkpoints and lost packs, and `the_ingest_log_keeps_a_hosts_last_arrival_until_the_catalog_is_told_of_it`.
 
 ## It showed again
 

@@ -12,4 +12,4 @@
 so the present was linked before the backlog's rest. They now take only what their stream does not need. Giving them none was rejected: if their pack is from after the overtaking, the last owner's receipts go by those ordinals.
 By reading, in a backlog of several runs an earlier one's lost spans can still take a later one's.
 
-**Tests.** `a_call_is_not_denied_while_a_repeat_may_yet_bring_its_batch`, `a_backlog_stays_before_its_present_though_its_beginning_was_in_a_lost_pack`, and the seed.
+**Tests.** `a_call_is_not_denied_while_a_repeat_may_yet_bring_its_batch`, `a_backlog_stays_before_its_present_though_its_beginning_was_in_a_lost_log_object`, and the seed.

@@ -8,6 +8,6 @@
 
 **Fix.** It goes by an agent that [its roll](K244-namesake-vouches-for-a-silent-one.md) has missed for 6.5 s, for up to 10 minutes.
 
-**Test.** `a_host_is_late_while_one_of_its_namesakes_is_silent`.
+**Test.** `a_host_is_late_while_one_of_its_clashing_agents_is_silent`.
 
 **Cost.** A namesake that dies with no farewell takes the all-clear for those 10 minutes, as a host does.

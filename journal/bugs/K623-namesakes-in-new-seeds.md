@@ -13,4 +13,4 @@
 
 **Tried.** Letting that hole cast doubt on every front and new address marked far more of the prompt requests: 265 for 127, 252 for 2, and 135 for none. The narrower rule marks 127, 2 and none.
 
-**Left.** A namesake that has only greeted is not missed behind a NAT or a virtual IP, like a host before its first contact. Seed 50700016 still has 9 such traces: `known_issue_a_namesake_that_has_only_greeted_is_missed_behind_a_virtual_ip`.
+**Left.** A namesake that has only greeted is not missed behind a NAT or a virtual IP, like a host before its first contact. Seed 50700016 still has 9 such traces: `known_issue_a_clashing_agent_that_has_only_greeted_is_missed_behind_a_virtual_ip`.

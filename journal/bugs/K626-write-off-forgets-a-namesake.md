@@ -14,4 +14,4 @@
 
 **Left.** Machines that list just the same addresses leave the catalog no such sign.
 
-**Test.** `without_a_roll_each_shared_address_is_missed_until_a_batch_lists_it`.
+**Test.** `without_a_list_of_clashing_agents_each_shared_address_is_missed_until_a_batch_lists_it`.

@@ -8,4 +8,4 @@
 
 **Weighed, and not built.** Linking in the order of the cuts: receipts, given-up calls and former clocks rely on the order of ordinals. A linker for each agent: progress, clocks and addresses go by the host's name.
 
-**Test.** `known_issue_namesakes_whose_backlogs_come_one_after_the_other_keep_their_requests_whole`.
+**Test.** `known_issue_clashing_agents_whose_backlogs_come_one_after_the_other_keep_their_requests_whole`.

@@ -10,4 +10,4 @@
 
 **A vanished call may be sealed.** In `lose-at-busy-load` on a busy machine, 59 callees said `caller_missing` of calls that had been sealed before a node's loss. That run was not traced or repeated.
 By reading, a next owner announces such a call again as open, and a sector's new seat does not know that it is sealed. So a callee whose deadline lies before the view says `caller_apart`, which holds after a restore too.
-The test is `nor_is_that_call_denied_if_an_earlier_seat_may_have_sealed_it`.
+The test is `nor_is_that_call_denied_if_an_earlier_worker_may_have_sealed_it`.

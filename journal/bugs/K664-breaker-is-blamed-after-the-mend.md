@@ -11,4 +11,4 @@ The look that follows an incident skips its time, so where that accuses only oth
 
 **Tried first.** The incident remembered who had passed its trouble on, and took those for echoes. That mended the incidents but not the overview, and two more of 1,000 drawn scenes then ended late.
 
-**Tests.** `a_breakers_failures_stay_its_callees_once_that_is_mended`, `a_breaker_that_closes_after_its_callees_mend_gets_none`.
+**Tests.** `a_breakers_failures_stay_its_callees_once_that_is_fixed`, `a_breaker_that_closes_after_its_callees_fix_gets_none`.

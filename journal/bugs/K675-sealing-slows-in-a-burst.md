@@ -18,4 +18,4 @@ Until then storing and consensus alone filled the slowest seat, which linked abo
 
 **Cost.** In an overload's first 7 s, acknowledgements and traces take about 0.3 s longer, and checkpoints are 10 s apart, as they were in the rest of it.
 
-**Tests.** `a_burst_that_fills_the_processors_leaves_a_backlog_that_drains`, unchanged, and `a_slice_for_a_lane_that_loses_ground_is_an_overload_from_its_start_and_one_for_an_outage_is_not`.
+**Tests.** `a_burst_that_fills_the_processors_leaves_a_backlog_that_drains`, unchanged, and `a_live_window_for_a_pipeline_that_loses_ground_is_an_overload_from_its_start_and_one_for_an_outage_is_not`.

@@ -9,7 +9,7 @@
 | A request with more calls than its kind had ever shown passed as complete, rated one half. Retries in an incident make such counts | `measure production --scale 0.04 --seed 911`: 1 of 65 | It is held or marked, unless 8 like it have ended at that count |
 | The lost record was of a call that is not in the request's own tree | The same run: 1 of 65 | None. That tree lacks nothing, and the benchmark counts it all the same |
 
-**Tests.** `no_request_that_lost_a_call_is_cleared_while_seats_change_or_catch_up` and `a_request_with_more_calls_than_its_kind_has_shown_is_not_cleared_of_a_loss`.
+**Tests.** `no_request_that_lost_a_call_is_cleared_while_workers_change_or_catch_up` and `a_request_with_more_calls_than_its_kind_has_shown_is_not_cleared_of_a_loss`.
 
 **After.** Two small worst days (`production --probes --scale 0.02 --load 0.4 --seed 9923`, three nodes of one thread, the leader cut off) each marked 27 of 27. The first lacked the third change.
 Both failed the benchmark's other checks on their shared cores, with 97.6% and 88.9% in time. No such run was made without the changes, so they do not show which cause mattered.

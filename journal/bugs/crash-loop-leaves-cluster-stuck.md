@@ -11,4 +11,4 @@ loads at once, each of the whole feed. Their reads timed out and began again.
 
 **Cost.** A load may read the heads of packs that hold none of its hosts.
 
-**Test.** `groups_that_have_passed_through_different_seats_are_loaded_together`.
+**Test.** `host_partitions_that_have_passed_through_different_workers_are_loaded_together`.

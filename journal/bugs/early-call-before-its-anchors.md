@@ -11,4 +11,4 @@ and a host that is being taken over has none yet.
 
 **Cost.** A host that a seat never hears, as a dead one, gets no offset there from its old calls.
 
-**Test.** `an_early_call_moves_no_clock_on_a_seat_that_has_yet_to_hear_one_of_its_hosts` failed before the fix. The seed no longer has those reasons.
+**Test.** `an_early_call_moves_no_clock_on_a_worker_that_has_yet_to_hear_one_of_its_hosts` failed before the fix. The seed no longer has those reasons.

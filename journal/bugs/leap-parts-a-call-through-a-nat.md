@@ -14,4 +14,4 @@ proved its connection to have no agent, so later callees on it did not wait for 
 **Test.** `a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_since`.
 
 **Several leaps, and new seats.** At first a seat knew only each host's last leap, and only if it had heard the host before that. It now keeps 16, and adds the former clocks that the host's owner tells from its books.
-The tests are `a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_twice` and `a_call_through_a_nat_is_joined_by_a_seat_that_never_heard_the_clock_that_timed_it`. Both were seen to fail first.
+The tests are `a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_twice` and `a_call_through_a_nat_is_joined_by_a_worker_that_never_heard_the_clock_that_timed_it`. Both were seen to fail first.

@@ -15,4 +15,4 @@ behind only some connections, unless its own is proven to have none. A host that
 
 **Cost.** After a move, a long request's call of over 7 s before to the unmonitored part of such an address is marked, if its connection is not proven again by then.
 
-**Test.** `a_long_request_is_not_complete_without_a_callee_that_was_given_up_and_forgotten` and `a_host_that_stopped_after_a_call_is_not_blamed_by_a_seat_that_never_heard_it`. Both were seen to fail first.
+**Test.** `a_long_request_is_not_complete_without_a_callee_that_was_given_up_and_forgotten` and `a_host_that_stopped_after_a_call_is_not_blamed_by_a_worker_that_never_heard_it`. Both were seen to fail first.

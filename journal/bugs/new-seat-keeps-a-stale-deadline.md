@@ -9,7 +9,7 @@ then passed it, before the caller's new owner had announced the call again.
 
 **Fix.** Until a seat has a horizon, it compares deadlines with the present.
 
-**Test.** `a_ten_minute_request_outlives_every_node_and_does_not_pin_the_feed`, unchanged.
+**Test.** `a_ten_minute_request_outlives_every_node_and_does_not_pin_the_ingest_log`, unchanged.
 
 **Cost.** After an outage, a span whose other side never comes may wait until the backlog is linked, if it reached a seat
 before that seat's first horizon.

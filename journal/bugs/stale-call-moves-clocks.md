@@ -12,7 +12,7 @@
 
 **Cost.** None seen.
 
-**Test.** `a_long_requests_call_from_before_a_leap_moves_no_clock_on_a_seat_that_never_heard_of_it`, which was seen to fail first.
+**Test.** `a_long_requests_call_from_before_a_leap_moves_no_clock_on_a_worker_that_never_heard_of_it`, which was seen to fail first.
 
 **A span of either clock.** In seed 1,100,083 a late agent's span fitted its host's former clock too, which made it 20 s younger. It waited for an agent that had died in between, and blamed it.
 It still waits, but names no host that has reported past it by the anchor that it came with. The test is `a_span_that_may_be_of_either_clock_blames_no_agent_that_reported_past_its_own_time`, which was seen to fail first.

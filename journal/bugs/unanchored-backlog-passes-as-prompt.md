@@ -24,7 +24,7 @@ The test is `batches_that_were_cut_before_any_answer_get_the_anchor_of_the_clock
 **A backlog that breaks off.** A tester then cut the link again in the middle of the backlog. After 6.5 s of silence the linker let the held batches go under the former clock, and 304 of 510 overdue traces were complete.
 An agent of this release has dated them. For any other, what is let go without an anchor is now marked `late`, and may still be misdated. Holding on would leave a dead host's spans pending for ever.
 The test is `a_request_that_cannot_be_dated_does_not_pass_as_in_time`. At first the batch that a new owner makes for a long request's spans counted as unanchored too, and such requests were falsely `late`.
-Only an agent's own batch counts now, as `a_ten_minute_request_outlives_every_node_and_does_not_pin_the_feed` shows.
+Only an agent's own batch counts now, as `a_ten_minute_request_outlives_every_node_and_does_not_pin_the_ingest_log` shows.
 
 **Left.** Later agents date every batch, also one from an earlier start or release. That leaves an agent of `f070e7d` or older, on a host that is new or whose models were dropped after 10 minutes of silence:
 `known_issue_a_new_hosts_spans_wait_for_its_first_anchor`.

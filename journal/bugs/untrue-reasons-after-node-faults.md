@@ -11,5 +11,5 @@
 
 **Cost.** None measured. Only reasons change, and such a callee is now complete with its `caused_by`.
 
-**Tests.** `a_host_that_died_after_a_call_is_not_blamed_by_a_seat_that_never_heard_it` and `a_callee_that_is_linked_again_still_names_the_call_that_gave_it_up` failed before the fixes.
+**Tests.** `a_host_that_died_after_a_call_is_not_blamed_by_a_worker_that_never_heard_it` and `a_callee_that_is_linked_again_still_names_the_call_that_gave_it_up` failed before the fixes.
 `known_issue_no_reason_names_an_agent_that_was_prompt_and_died_later` runs seed 300022. Seed 1500032 no longer shows its case.

@@ -1,6 +1,6 @@
 # Changes of view parted a call's sides, or denied one
 
-**Found by** the fault simulation, seed 1,100,258 and about 25 others of 400 that strike nodes, and by `seats_come_and_go_and_each_trace_is_still_sealed_once_and_whole`.
+**Found by** the fault simulation, seed 1,100,258 and about 25 others of 400 that strike nodes, and by `workers_come_and_go_and_each_trace_is_still_sealed_once_and_whole`.
 
 **How it showed.** With both sides stored, one said `caller_missing` or `callee_missing`.
 

@@ -57,8 +57,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(out.flush()?)
 }
 
-/// During an upgrade only one release has seats. A node of the earlier one takes the rest for benched, and whoever waits
-/// for `working` would wait for ever.
+/// During an upgrade only one release has workers. A node of the earlier one takes the rest for benched, and whoever
+/// waits for `working` would wait for ever.
 fn excuse_idle_release(status: &mut Status) {
     let working = Vec::from_iter(status.nodes.iter().filter(|it| it.state == NodeState::Working).map(|it| it.level));
     for node in &mut status.nodes {

@@ -12,15 +12,15 @@ use reqpath_access::REFUSED_REQUESTS;
 use reqpath_api::{Health, Measure, MeasureKind, SdkSpans, StatusSummary};
 use reqpath_assemble::ClockReport;
 use reqpath_blobs::{Blobs, Registry};
-use reqpath_catalog::{Catalog, Group, State, Worker};
+use reqpath_catalog::{Catalog, HostPartition, State, Worker};
 use reqpath_ingest::Ingest;
 use reqpath_link::InstanceReport;
-use reqpath_pipeline::{Pipeline, Reports};
+use reqpath_pipeline::{Pipelines, Reports};
 use reqpath_platform::{Handler, Network, Service, TRAFFIC, tagged};
 use reqpath_query::ClusterTraces;
 use reqpath_receiver::Receiver;
 use reqpath_records::status::Status;
-use reqpath_records::{Instance, Name, SECOND_NS, Seats, ServedByService, Stuck};
+use reqpath_records::{Instance, Name, SECOND_NS, ServedByService, Stuck, WorkerIds};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -39,7 +39,7 @@ enum Question {
     Instances,
     Plans(Name),
     Clocks,
-    /// As of at least this position in the feed.
+    /// As of at least this position in the ingest log.
     Accounts(u64),
     /// These two are asked from level 5 on, and the first only of the leader.
     Summary,
@@ -49,7 +49,7 @@ enum Question {
 /// An encoded summary of the status, or why there is none.
 type Gathered = Result<Bytes, String>;
 
-pub(crate) struct Reporter(pub Arc<Pipeline>, pub Weak<NodeHealth>);
+pub(crate) struct Reporter(pub Arc<Pipelines>, pub Weak<NodeHealth>);
 
 #[async_trait]
 impl Handler for Reporter {
@@ -61,8 +61,11 @@ impl Handler for Reporter {
             Question::Accounts(position) => encode(self.0.accounts(position).await),
             Question::Summary => encode(self.1.upgrade().ok_or("the node is stopping")?.shared_summary().await),
             Question::Overdue => {
-                let Reports { groups, items } = self.0.instance_reports();
-                encode(Reports { groups, items: Vec::from_iter(items.into_iter().map(|it| (it.instance, it.stuck))) })
+                let Reports { host_partitions, items } = self.0.instance_reports();
+                encode(Reports {
+                    host_partitions,
+                    items: Vec::from_iter(items.into_iter().map(|it| (it.instance, it.stuck))),
+                })
             }
         }
     }
@@ -79,7 +82,7 @@ pub(crate) struct NodeHealth {
     pub blobs: Blobs,
     pub traces: Arc<ClusterTraces>,
     pub ingest: Arc<Ingest>,
-    pub pipeline: Arc<Pipeline>,
+    pub pipeline: Arc<Pipelines>,
     pub last_summary: Mutex<Option<(Instant, Gathered)>>,
 }
 
@@ -116,7 +119,11 @@ impl NodeHealth {
     }
 
     /// Asks the owners of these groups until they answer for all. A hand-over leaves some unanswered for a moment.
-    async fn ask<T: DeserializeOwned>(&self, groups: BTreeSet<Group>, question: Question) -> Result<Vec<T>, String> {
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        groups: BTreeSet<HostPartition>,
+        question: Question,
+    ) -> Result<Vec<T>, String> {
         let ask = async |worker: Worker| {
             let answer = self.network.ask::<_, Reports<T>>(&worker.address, Service::Reports, &question, ANSWER_LIMIT);
             answer.await.map_err(|cause| format!("node {}: {cause}", worker.node))
@@ -124,11 +131,16 @@ impl NodeHealth {
         let began = Instant::now();
         loop {
             let owners: Vec<Worker> = self.catalog.read(|state| {
-                let seats: Seats = groups.iter().map(|&group| state.groups.get(group).owner).collect();
-                state.roster.workers().filter(|(seat, _)| seats.contains(*seat)).map(|(_, it)| it.clone()).collect()
+                let workers: WorkerIds = groups.iter().map(|&group| state.host_partitions.get(group).owner).collect();
+                state
+                    .roster
+                    .workers()
+                    .filter(|(worker_id, _)| workers.contains(*worker_id))
+                    .map(|(_, it)| it.clone())
+                    .collect()
             });
             let answers = try_join_all(owners.into_iter().map(ask)).await?;
-            if groups.iter().all(|group| answers.iter().any(|answer| answer.groups.contains(group))) {
+            if groups.iter().all(|group| answers.iter().any(|answer| answer.host_partitions.contains(group))) {
                 return Ok(answers.into_iter().flat_map(|answer| answer.items).collect());
             }
             if began.elapsed() > WHOLE_WAIT {
@@ -160,27 +172,28 @@ impl Health for NodeHealth {
         if !self.has_fifth_level() {
             return Ok(self.instances().await?.into_iter().map(|it| (it.instance, it.stuck)).collect());
         }
-        let mut instances: Vec<(Instance, Vec<Stuck>)> = self.ask(Group::all().collect(), Question::Overdue).await?;
+        let mut instances: Vec<(Instance, Vec<Stuck>)> =
+            self.ask(HostPartition::all().collect(), Question::Overdue).await?;
         let mut seen = HashSet::new();
         instances.retain(|&(instance, _)| seen.insert(instance));
         Ok(instances)
     }
 
     async fn instances(&self) -> Result<Vec<InstanceReport>, String> {
-        let mut reports: Vec<InstanceReport> = self.ask(Group::all().collect(), Question::Instances).await?;
-        // Two seats may both answer for a group that is being handed over.
+        let mut reports: Vec<InstanceReport> = self.ask(HostPartition::all().collect(), Question::Instances).await?;
+        // Two workers may both answer for a group that is being handed over.
         reports.sort_by_key(|report| report.instance);
         reports.dedup_by_key(|report| report.instance);
         Ok(reports)
     }
 
     async fn plans(&self, host: Name) -> Result<Vec<InstanceReport>, String> {
-        self.ask([Group::of(host)].into(), Question::Plans(host)).await
+        self.ask([HostPartition::of(host)].into(), Question::Plans(host)).await
     }
 
     /// Every assembler sees a sample of all calls, so any that knows a host will do.
     async fn clocks(&self) -> Result<Vec<ClockReport>, String> {
-        let mut reports: Vec<ClockReport> = self.ask(Group::all().collect(), Question::Clocks).await?;
+        let mut reports: Vec<ClockReport> = self.ask(HostPartition::all().collect(), Question::Clocks).await?;
         reports.sort_by_key(|report| report.host);
         reports.dedup_by_key(|report| report.host);
         let ahead_ns = self.catalog.ahead_ns();
@@ -290,7 +303,7 @@ impl Health for NodeHealth {
             counter("letters_sent_again", "Stubs and fragments that this node sent again", &sent_again.into()),
             gauge("assembling_spans", "Spans in this node's assembler", assembling),
             gauge("sealing_spans", "Spans in traces that wait for this node's next commit", sealing),
-            gauge("view", "The number of the view, which rises whenever a node gets or loses a seat", view),
+            gauge("view", "The number of the view, which rises whenever a node gets or loses a lease", view),
             gauge(
                 "catalog_entries_applied",
                 "The index of the catalog's newest entry on this node",

@@ -98,8 +98,8 @@ async fn work(
     } else {
         let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
         routes = routes.route(Shipment::PATH, ingest).merge(node.receiver.clone().routes());
-        let oversight = reqpath_api::oversee(node.traces.clone(), node.health.clone(), front.keys.clone());
-        tasks.spawn(oversight.map(|never| match never {}));
+        let alerting = reqpath_api::oversee(node.traces.clone(), node.health.clone(), front.keys.clone());
+        tasks.spawn(alerting.map(|never| match never {}));
     }
     if let Some(api) = kubernetes {
         tasks.spawn(keep_naming_addresses(api, node.catalog.clone()).map(|never| match never {}));

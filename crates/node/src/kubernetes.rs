@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join;
-use reqpath_catalog::{Catalog, Command, OversightCommand};
+use reqpath_catalog::{AlertingCommand, Catalog, Command};
 use reqpath_kubernetes::{Api, Service};
 use reqpath_platform::{Disk, tagged};
 use tokio::sync::watch;
@@ -47,10 +47,10 @@ async fn record(catalog: &Catalog, services: &watch::Sender<Option<BTreeMap<Stri
     loop {
         tokio::time::sleep(REVIEW_INTERVAL).await;
         let wanted = services.borrow().as_ref().map(|services| services.values().flat_map(addresses).collect());
-        let changes = wanted.map(|wanted| catalog.read(|state| changes(&state.oversight.address_names, &wanted)));
+        let changes = wanted.map(|wanted| catalog.read(|state| changes(&state.alerting.address_names, &wanted)));
         if let Some(changes) = changes.filter(|changes| !changes.is_empty()) {
             // The next review tries again if this fails.
-            _ = catalog.propose(Command::Oversight(OversightCommand::NameAddresses(changes))).await;
+            _ = catalog.propose(Command::Alerting(AlertingCommand::NameAddresses(changes))).await;
         }
     }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use reqpath_api::Health;
 use reqpath_blobs::Blobs;
-use reqpath_catalog::{Catalog, Command, LEVEL, PULSE_INTERVAL, Profile, SettingsCommand, Store};
+use reqpath_catalog::{Catalog, Command, HEARTBEAT_INTERVAL, LEVEL, Profile, SettingsCommand, Store};
 use reqpath_consensus::Replica;
 use reqpath_ingest::Ingest;
-use reqpath_pipeline::Pipeline;
+use reqpath_pipeline::Pipelines;
 use reqpath_platform::{Class, Platform, Service, owned};
 use reqpath_receiver::Receiver;
 use reqpath_store::{Codec, Traces};
@@ -24,7 +24,7 @@ pub struct Node {
     pub receiver: Arc<Receiver>,
     pub traces: Arc<dyn Traces>,
     pub health: Arc<dyn Health>,
-    pub pipeline: Arc<Pipeline>,
+    pub pipeline: Arc<Pipelines>,
     blobs: Blobs,
 }
 
@@ -84,7 +84,7 @@ impl Node {
         }
         let addresses = (config.peer_address.clone(), config.url.clone());
         let pipeline =
-            Arc::new(Pipeline::start(platform.clone(), catalog.clone(), blobs.clone(), &Codec, addresses, &mut tasks));
+            Arc::new(Pipelines::start(platform.clone(), catalog.clone(), blobs.clone(), &Codec, addresses, &mut tasks));
         let (ingest, ingesting) =
             Ingest::new(platform.clone(), catalog.clone(), blobs.with_class(Class::Acknowledgement));
         tasks.spawn(owned(ingesting));
@@ -128,7 +128,7 @@ impl Node {
     }
 }
 
-/// A witness must be known as one before it serves, or it would be given copies and a seat.
+/// A witness must be known as one before it serves, or it would be given copies and a worker.
 async fn await_admission(catalog: &Catalog, config: &Config, profile: &mut Profile) -> Result<()> {
     if !config.witness {
         catalog.agree_on_store(profile, config.blobs.s3.as_ref()).await;
@@ -139,7 +139,7 @@ async fn await_admission(catalog: &Catalog, config: &Config, profile: &mut Profi
     let has_copies = catalog.read(|state| state.blobs.bytes_by_node().get(&id).is_some_and(|&bytes| bytes > 0));
     ensure!(!has_copies, "this node holds data, so it cannot be a witness. Remove it, and add it with an empty folder");
     while catalog.propose(Command::Settings(SettingsCommand::Introduce(id, profile.clone()))).await.is_err() {
-        tokio::time::sleep(PULSE_INTERVAL).await;
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     }
     Ok(())
 }

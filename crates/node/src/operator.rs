@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use ipnet::IpNet;
 use reqpath_access::{KeySource, Vault};
 use reqpath_catalog::{
-    Catalog, Command, OversightCommand, ProposeError, RaiseError, Receiver, Rejection, Reply, RetentionOrder,
+    AlertingCommand, Catalog, Command, ProposeError, RaiseError, Receiver, Rejection, Reply, RetentionOrder,
     SettingsCommand, State as Cluster,
 };
 use reqpath_consensus::{NotFounded, NotOverridden};
@@ -133,9 +133,9 @@ async fn obey_with(keys: &KeySource, catalog: &Catalog, order: Order) -> Result<
 }
 
 async fn encrypt_known(keys: &KeySource, catalog: &Catalog) -> Result<(), Refusal> {
-    let changed = catalog.read(|state| under_present_key(keys, &state.oversight.notify.receivers));
+    let changed = catalog.read(|state| under_present_key(keys, &state.alerting.notify.receivers));
     if !changed.is_empty() {
-        commit(catalog, Command::Oversight(OversightCommand::Encrypt(changed))).await?;
+        commit(catalog, Command::Alerting(AlertingCommand::Encrypt(changed))).await?;
     }
     Ok(())
 }
@@ -277,16 +277,16 @@ async fn notify(
         let vault = keys.vault();
         receivers.iter_mut().for_each(|it| *it = it.with_url(vault.encrypt(it.url())));
     }
-    commit(catalog, Command::Oversight(OversightCommand::Notify { receivers, link })).await
+    commit(catalog, Command::Alerting(AlertingCommand::Notify { receivers, link })).await
 }
 
 async fn close_incident(catalog: &Catalog, id: i64) -> Result<Outcome, Refusal> {
     catalog.barrier().await.map_err(unavailable)?;
-    if catalog.read(|state| state.oversight.incidents.iter().all(|it| it.id != id)) {
+    if catalog.read(|state| state.alerting.incidents.iter().all(|it| it.id != id)) {
         return Err((StatusCode::CONFLICT, format!("no incident has the id {id}; `reqpath incidents` lists them")));
     }
     let until_ms = catalog.now_ns() / MILLISECOND_NS;
-    commit(catalog, Command::Oversight(OversightCommand::Close { id, until_ms })).await
+    commit(catalog, Command::Alerting(AlertingCommand::Close { id, until_ms })).await
 }
 
 fn not_founded(cause: NotFounded) -> Refusal {
@@ -342,7 +342,7 @@ async fn commit(catalog: &Catalog, command: Command) -> Result<Outcome, Refusal>
 #[cfg(test)]
 mod tests {
     use reqpath_access::MachineKeys;
-    use reqpath_catalog::Oversight;
+    use reqpath_catalog::Alerting;
     use reqpath_records::HashKey;
 
     use super::*;
@@ -353,12 +353,12 @@ mod tests {
             let keys = boots.iter().map(|boot| HashKey::derive(boot.as_bytes())).collect();
             KeySource::Machine(MachineKeys { keys, since_ns: None })
         };
-        let mut oversight = Oversight::default();
+        let mut alerting = Alerting::default();
         let mut number_after_order = |keys: KeySource, address: &str| {
-            oversight.apply(OversightCommand::Encrypt(under_present_key(&keys, &oversight.notify.receivers))).unwrap();
+            alerting.apply(AlertingCommand::Encrypt(under_present_key(&keys, &alerting.notify.receivers))).unwrap();
             let receivers = vec![Receiver::Webhook(keys.vault().encrypt(address))];
-            oversight.apply(OversightCommand::Notify { receivers, link: None }).unwrap();
-            oversight.notify.receivers.keys().copied().sum::<u32>()
+            alerting.apply(AlertingCommand::Notify { receivers, link: None }).unwrap();
+            alerting.notify.receivers.keys().copied().sum::<u32>()
         };
         assert_eq!(number_after_order(machine(&["first"]), "http://a/token"), 1);
         assert_eq!(number_after_order(machine(&["second", "first"]), "http://a/token"), 1);

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, BatchEnd, BlindSpot, ClockAnchor, DoubtCause, Lull, Name, Rating, Span, SpanId, Uncovered};
+use crate::{Batch, BatchEnd, BlindSpot, ClockAnchor, DoubtCause, IdlePeriod, Name, Rating, Span, SpanId, Uncovered};
 
 /// Batches of one host that no linker has had yet. Their spans can be joined meanwhile, so only the traces that they are
 /// part of wait for that linker.
@@ -55,7 +55,7 @@ pub struct Linked {
     /// The calls that outlived a failed request among the fragments, each after that request. Some are still open.
     pub outliving_calls: Vec<(SpanId, Call)>,
     /// The requests among the fragments whose calls may have left without them, in order.
-    pub robbed: Vec<SpanId>,
+    pub may_lack_calls: Vec<SpanId>,
     /// The clocks that the host has had before, oldest first, if any may be news. A linker leaves this to its owner.
     pub former_clocks: Vec<FormerClock>,
     /// Nothing tells which clock timed some of the fragments, so they may be any age.
@@ -78,7 +78,7 @@ impl Linked {
 
     /// Of a step that gave nothing else.
     pub fn with(progress: HostProgress) -> Self {
-        let (fragments, unfinished, sealed_calls, failed_calls, robbed, former_clocks) = Default::default();
+        let (fragments, unfinished, sealed_calls, failed_calls, may_lack_calls, former_clocks) = Default::default();
         let (still_unfinished, outliving_calls) = Default::default();
         Linked {
             fragments,
@@ -87,7 +87,7 @@ impl Linked {
             sealed_calls,
             failed_calls,
             outliving_calls,
-            robbed,
+            may_lack_calls,
             former_clocks,
             is_undated: false,
             is_flush: false,
@@ -235,7 +235,7 @@ pub struct HostProgress {
     pub is_declared: bool,
     /// Only for the node that holds the fragments.
     #[serde(skip)]
-    pub lulls: Vec<Lull>,
+    pub idle_periods: Vec<IdlePeriod>,
     /// Likewise. They are of this step's batches.
     #[serde(skip)]
     pub blind_spots: Vec<BlindSpot>,
@@ -245,7 +245,7 @@ pub struct HostProgress {
 
 impl HostProgress {
     pub fn new(host: Name) -> Self {
-        let (linked_ns, watermark_ns, addresses, anchor, uncovered, is_declared, lulls, blind_spots, last) =
+        let (linked_ns, watermark_ns, addresses, anchor, uncovered, is_declared, idle_periods, blind_spots, last) =
             Default::default();
         HostProgress {
             host,
@@ -255,7 +255,7 @@ impl HostProgress {
             anchor,
             uncovered,
             is_declared,
-            lulls,
+            idle_periods,
             blind_spots,
             last,
         }

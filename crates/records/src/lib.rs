@@ -10,11 +10,11 @@ mod facts;
 pub mod files;
 mod fragment;
 mod hash_key;
+mod idle_period;
 mod in_order;
 mod json;
 mod labels;
 pub mod lines;
-mod lull;
 mod message;
 mod name;
 mod rating;
@@ -50,8 +50,8 @@ pub use fragment::{
     Announced, Call, Exactness, FormerClock, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp,
 };
 pub use hash_key::HashKey;
+pub use idle_period::IdlePeriod;
 pub use labels::{Labels, Member};
-pub use lull::Lull;
 pub use message::MessageEnd;
 pub use name::{Instance, NAME_BYTES_MAX, Name, NameStorage};
 pub use rating::{DoubtCause, Rating, doubt_in_parts};
@@ -70,7 +70,7 @@ pub use trouble::Trouble;
 pub use turns::Turns;
 pub use uncovered::{BatchEnd, Lapse, Uncovered};
 pub use unproven::{Chance, Unproven};
-pub use view::{KnownHost, SEATS, SECTORS, Seat, Seats, View};
+pub use view::{JOIN_PARTITIONS, KnownHost, View, WORKERS, WorkerId, WorkerIds};
 pub use vocabulary::{Claim, Exchange, Kin, Outcome, Protocol, Rule};
 
 pub const MILLISECOND_NS: i64 = 1_000_000;

@@ -6,45 +6,45 @@ use serde::{Deserialize, Serialize};
 
 use crate::Name;
 
-/// Seats are given in turn, so one is used again only after about this many others.
-pub const SEATS: usize = 1024;
-/// Calls fall into sectors by their sequence numbers.
-pub const SECTORS: usize = 4096;
+/// Workers are given in turn, so one is used again only after about this many others.
+pub const WORKERS: usize = 1024;
+/// Calls fall into join partitions by their sequence numbers.
+pub const JOIN_PARTITIONS: usize = 4096;
 
-/// One node's stay among the workers. All that it holds in memory is lost with the seat, and nothing else is.
+/// One node's lease among the workers. All that it holds in memory is lost with the worker, and nothing else is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Seat(pub u16);
+pub struct WorkerId(pub u16);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seats([u64; SEATS / 64]);
+pub struct WorkerIds([u64; WORKERS / 64]);
 
-impl Seats {
+impl WorkerIds {
     #[inline]
-    pub fn contains(&self, Seat(seat): Seat) -> bool {
-        self.0.get(usize::from(seat / 64)).is_some_and(|word| word >> (seat % 64) & 1 == 1)
+    pub fn contains(&self, WorkerId(worker_id): WorkerId) -> bool {
+        self.0.get(usize::from(worker_id / 64)).is_some_and(|word| word >> (worker_id % 64) & 1 == 1)
     }
 
     #[inline]
-    pub fn insert(&mut self, Seat(seat): Seat) {
-        self.0[usize::from(seat / 64)] |= 1 << (seat % 64);
+    pub fn insert(&mut self, WorkerId(worker_id): WorkerId) {
+        self.0[usize::from(worker_id / 64)] |= 1 << (worker_id % 64);
     }
 
-    pub fn is_within(&self, others: &Seats) -> bool {
+    pub fn is_within(&self, others: &WorkerIds) -> bool {
         self.0.iter().zip(others.0).all(|(own, others)| own & !others == 0)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Seat> {
+    pub fn iter(&self) -> impl Iterator<Item = WorkerId> {
         let words = (0..).zip(self.0).filter(|&(_, word)| word != 0);
         words.flat_map(|(index, word)| {
-            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| Seat(64 * index + bit))
+            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| WorkerId(64 * index + bit))
         })
     }
 }
 
-impl FromIterator<Seat> for Seats {
-    fn from_iter<All: IntoIterator<Item = Seat>>(seats: All) -> Self {
-        let mut all = Seats::default();
-        seats.into_iter().for_each(|seat| all.insert(seat));
+impl FromIterator<WorkerId> for WorkerIds {
+    fn from_iter<All: IntoIterator<Item = WorkerId>>(workers: All) -> Self {
+        let mut all = WorkerIds::default();
+        workers.into_iter().for_each(|worker_id| all.insert(worker_id));
         all
     }
 }
@@ -52,28 +52,29 @@ impl FromIterator<Seat> for Seats {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub number: u64,
-    pub seats: Seats,
-    /// By sector: the seat that joins its calls, and the view since which it has.
-    pub joiners: Vec<Seat>,
+    #[serde(rename = "seats")]
+    pub workers: WorkerIds,
+    /// By join partition: the worker that joins its calls, and the view since which it has.
+    pub joiners: Vec<WorkerId>,
     pub joins_since: Vec<u64>,
 }
 
 impl View {
-    /// Before the first view, one seat does everything.
-    pub fn alone(seat: Seat) -> Self {
+    /// Before the first view, one worker does everything.
+    pub fn alone(worker_id: WorkerId) -> Self {
         View {
             number: 0,
-            seats: [seat].into_iter().collect(),
-            joiners: vec![seat; SECTORS],
-            joins_since: vec![0; SECTORS],
+            workers: [worker_id].into_iter().collect(),
+            joiners: vec![worker_id; JOIN_PARTITIONS],
+            joins_since: vec![0; JOIN_PARTITIONS],
         }
     }
 
-    /// The view after this one, in which these sectors have moved.
-    pub fn next(&self, seats: Seats, moves: impl IntoIterator<Item = (usize, Seat)>) -> Self {
-        let mut next = View { number: self.number + 1, seats, ..self.clone() };
-        for (sector, seat) in moves {
-            (next.joiners[sector], next.joins_since[sector]) = (seat, next.number);
+    /// The view after this one, in which these join partitions have moved.
+    pub fn next(&self, workers: WorkerIds, moves: impl IntoIterator<Item = (usize, WorkerId)>) -> Self {
+        let mut next = View { number: self.number + 1, workers, ..self.clone() };
+        for (join_partition, worker_id) in moves {
+            (next.joiners[join_partition], next.joins_since[join_partition]) = (worker_id, next.number);
         }
         next
     }

@@ -1,4 +1,4 @@
-//! The blind spots that this seat's hosts have declared, and what they leave of a fragment's confidence.
+//! The blind spots that this worker's hosts have declared, and what they leave of a fragment's confidence.
 //!
 //! An agent gives the chance that a request is affected. Where a call goes unseen only now and then, the request's own
 //! calls are evidence too: one that shows as many as its kind ever makes has hardly lost any.

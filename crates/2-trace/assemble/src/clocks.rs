@@ -69,7 +69,7 @@ struct Clock {
     /// When it had that offset, in cluster time.
     at_ns: i64,
     drift_ppm: f64,
-    /// Oldest first. Every seat is told, since one that has handed the host over still seals traces that begin there.
+    /// Oldest first. Every worker is told, since one that has handed the host over still seals traces that begin there.
     former: Vec<FormerClock>,
     uncertainty_ns: i64,
     /// How far its whole group may be off, if loose anchors have placed that.
@@ -148,7 +148,7 @@ impl Clock {
         self.leapt_from.push((from_offset_ns, now_ns));
     }
 
-    /// A seat that is new has not heard the anchors that they had.
+    /// A worker that is new has not heard the anchors that they had.
     fn note_former_leaps(&mut self, present: ClockAnchor, now_ns: i64) {
         for FormerClock { offset_ns, .. } in self.former.clone() {
             let is_known = self.leapt_from.iter().any(|&(known_ns, _)| is_near(known_ns, offset_ns));
@@ -227,7 +227,7 @@ impl Clocks {
         self.clocks.get(host).map_or(UNKNOWN_UNCERTAINTY_NS, |clock| clock.uncertainty_ns)
     }
 
-    /// Against cluster time, and so against any time that was dated earlier or on another seat.
+    /// Against cluster time, and so against any time that was dated earlier or on another worker.
     pub(crate) fn dating_error_ns(&self, host: Name) -> i64 {
         self.clocks.get(host).map_or(UNKNOWN_UNCERTAINTY_NS, |it| it.uncertainty_ns.saturating_add(it.group_error_ns))
     }
@@ -284,7 +284,7 @@ impl Clocks {
     }
 
     /// Whether it contradicts its hosts' anchors, and by those is not of just now. A long request's early call can come
-    /// minutes after a leap that this seat has never heard of.
+    /// minutes after a leap that this worker has never heard of.
     pub(crate) fn is_stale(&self, sample: &ClockSample, sides: [&Span; 2], now_ns: i64) -> bool {
         let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(host)?.anchor) else {
             return false;

@@ -6,8 +6,8 @@ mod lapses;
 mod survey;
 
 use reqpath_records::{
-    ClockAnchor, FINAL_WITHIN_NS, GONE_AFTER_NS, KnownHost, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Seat,
-    Uncovered,
+    ClockAnchor, FINAL_WITHIN_NS, GONE_AFTER_NS, KnownHost, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Uncovered,
+    WorkerId,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -53,11 +53,11 @@ pub enum Holder {
 
 #[derive(Clone)]
 pub(crate) struct Coverage {
-    /// This seat's own, and those in no cohort. Only these are ever scanned.
+    /// This worker's own, and those in no cohort. Only these are ever scanned.
     hosts: DenseMap<Name, Host>,
-    /// The rest, each with its seat and as it was last told.
-    in_cohorts: DenseMap<Name, (Seat, Host)>,
-    watermarks: FxHashMap<Seat, Heard>,
+    /// The rest, each with its worker and as it was last told.
+    in_cohorts: DenseMap<Name, (WorkerId, Host)>,
+    watermarks: FxHashMap<WorkerId, Heard>,
     pub lapses: Lapses,
     pub news: News,
     pub backlogs: FxHashMap<Name, Backlog>,
@@ -66,11 +66,11 @@ pub(crate) struct Coverage {
     horizon_ns: i64,
     /// Time less any outage or leap of the clocks, neither of which makes a host silent.
     uptime_ns: i64,
-    /// The horizon of the latest lore that it has taken.
+    /// The horizon of the latest assembler checkpoint that it has taken.
     pub recalled_ns: i64,
 }
 
-/// What the other seats have yet to hear of a seat's hosts.
+/// What the other workers have yet to hear of a worker's hosts.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct News {
     hosts: Vec<Progress>,
@@ -104,10 +104,10 @@ struct Host {
     /// The uptimes at its first and last signs of life.
     seen_ns: Option<(i64, i64)>,
     cohort: Option<u8>,
-    /// As this seat last told it.
+    /// As this worker last told it.
     anchor: Option<ClockAnchor>,
     listing: Option<Listing>,
-    /// This seat keeps its record for a next owner.
+    /// This worker keeps its record for a next owner.
     is_own: bool,
 }
 
@@ -131,7 +131,7 @@ struct Listing {
     gone_ns: Option<i64>,
 }
 
-/// What outlasts a seat of a host's coverage. No batch would tell it again once the host's spans are sealed.
+/// What outlasts a worker of a host's coverage. No batch would tell it again once the host's spans are sealed.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct HostRecord {
     pub name: Name,
@@ -168,7 +168,7 @@ impl Host {
         self.seen_ns.is_some_and(|(first_ns, last_ns)| last_ns - first_ns > WATCHED_NS_MIN)
     }
 
-    /// Whether its cohort's watermark says all that the other seats need of this.
+    /// Whether its cohort's watermark says all that the other workers need of this.
     fn expects(&self, progress: &Progress) -> bool {
         let is_near = |(old, new): (ClockAnchor, ClockAnchor)| {
             let change_ns =
@@ -226,8 +226,9 @@ impl Coverage {
 
     #[inline(always)]
     fn host(&self, name: Name) -> Option<Host> {
-        let carried =
-            |(seat, host): &(Seat, Host)| self.watermarks.get(seat).and_then(|it| host.carried(it)).unwrap_or(*host);
+        let carried = |(worker_id, host): &(WorkerId, Host)| {
+            self.watermarks.get(worker_id).and_then(|it| host.carried(it)).unwrap_or(*host)
+        };
         self.in_cohorts.get(name).map(carried).or_else(|| self.hosts.get(name).copied())
     }
 
@@ -262,7 +263,7 @@ impl Coverage {
         self.survey.outdate();
     }
 
-    /// For a look-up of any seat's host.
+    /// For a look-up of any worker's host.
     #[inline(always)]
     pub fn warm(&self, name: Name, depth: Depth) {
         self.in_cohorts.warm(name, depth);
@@ -284,18 +285,18 @@ impl Coverage {
         host.hear(progress, [self.now_ns, self.uptime_ns], clocks);
         if is_news {
             (host.is_own, host.cohort, host.anchor) = (true, None, progress.anchor);
-            // A seat may be new in this view.
+            // A worker may be new in this view.
             let uncovered = if is_first { self.lapses.of(name) } else { &progress.uncovered }.to_vec();
             self.news.hosts.push(Progress { uncovered, ..*progress });
         }
     }
 
-    pub fn hear(&mut self, from: Seat, News { hosts, watermarks }: News, clocks: &mut Clocks) {
+    pub fn hear(&mut self, from: WorkerId, News { hosts, watermarks }: News, clocks: &mut Clocks) {
         let (time_ns, uptime_ns) = (self.now_ns, self.uptime_ns);
         for progress @ Progress { host: name, cohort, .. } in &hosts {
             self.lapses.note(*name, &progress.uncovered);
-            // As a host changes hands, only the seat that has put it in a cohort takes it out.
-            if cohort.is_none() && self.in_cohorts.get(*name).is_some_and(|&(seat, _)| seat != from) {
+            // As a host changes hands, only the worker that has put it in a cohort takes it out.
+            if cohort.is_none() && self.in_cohorts.get(*name).is_some_and(|&(worker_id, _)| worker_id != from) {
                 continue;
             }
             let mut host = self.host(*name).unwrap_or(Host::UNHEARD);
@@ -322,17 +323,17 @@ impl Coverage {
         Some(HostRecord { name, own_reported_ns, reached_ns, heard_ns, watched_ns, silent_ns, uncovered, services })
     }
 
-    /// Of this seat's hosts and of all silent ones, each with whether it is silent.
+    /// Of this worker's hosts and of all silent ones, each with whether it is silent.
     pub fn records(&self, roles: &Roles) -> impl Iterator<Item = (HostRecord, bool)> {
         let kept = self.hosts.iter().filter(|(_, host)| host.is_own || self.is_quiet(host));
         kept.filter_map(|(name, host)| Some((self.record(name, host, roles)?, self.has_silent_agent(name, host))))
     }
 
     fn has_silent_agent(&self, name: Name, host: &Host) -> bool {
-        self.is_quiet(host) || self.lapses.has_missed_a_namesake(name)
+        self.is_quiet(host) || self.lapses.has_missed_a_clashing_agent(name)
     }
 
-    /// Of this seat's hosts that the other seats would otherwise know less of.
+    /// Of this worker's hosts that the other workers would otherwise know less of.
     pub fn records_to_tell(&self, roles: &Roles) -> Vec<HostRecord> {
         let untold =
             self.hosts.iter().filter(|&(name, it)| it.is_own && (it.told.is_none() || self.has_silent_agent(name, it)));

@@ -1,4 +1,4 @@
-//! The map for what a seat knows of each host, process and address.
+//! The map for what a worker knows of each host, process and address.
 //!
 //! In a large fleet none of that is in the cache when it is next needed. A look-up in a standard map then waits for the
 //! name's hash, the control bytes and the entry in turn. Here names are hashed by address, and both steps of a look-up

@@ -131,7 +131,7 @@ impl<'a> LoneSpan<'a> {
         }
     }
 
-    /// `None` while the seats have yet to settle in a new view.
+    /// `None` while the workers have yet to settle in a new view.
     pub fn judge(&self, past_deadline: bool) -> Option<Edge> {
         if self.span.is_one_sided() {
             return Some(Edge::Elsewhere);
@@ -234,14 +234,14 @@ impl<'a> LoneSpan<'a> {
         // A leap of cluster time moves this span's time, but not that of a host which has not been heard since.
         let began_by_ns = self.began_by_ns().min(self.fragment_end_ns.saturating_add(MARGIN_NS));
         let has_stopped = |&host: &Name| coverage.stopped_ns(host).is_some_and(|ns| ns < began_by_ns);
-        let is_silent = |host: &Name| has_stopped(host) || self.misses_namesake(*host);
+        let is_silent = |host: &Name| has_stopped(host) || self.misses_clashing_agent(*host);
         if let Some(host) = self.owner.filter(is_silent).filter(|_| !self.needs_no_callee()) {
             return unless_it_comes(Gap::AgentSilent(host));
         }
         if !self.is_indirect() {
             return None;
         }
-        if self.may_be_at_a_namesake() {
+        if self.may_be_at_a_clashing_agent() {
             return unless_it_comes(Gap::PeerUnproven(None));
         }
         let behind = |peer, why| self.find_hole(peer, why, from_ns, began_by_ns.saturating_add(MARGIN_NS));
@@ -265,14 +265,14 @@ impl<'a> LoneSpan<'a> {
         let hole = of_named
             .max_by_key(|hole| (hole.until_ns.min(until_ns).saturating_sub(hole.from_ns.max(from_ns)), hole.host))
             .or_else(|| {
-                [Why::Paused, Why::Lost, Why::Missing, Why::Namesake, Why::Stopped].into_iter().find_map(of_others)
+                [Why::Paused, Why::Lost, Why::Missing, Why::ClashingAgent, Why::Stopped].into_iter().find_map(of_others)
             })?;
         // Otherwise the trace would say that this host made the request, which may well be a user's.
         let is_a_guess = self.span.kind == Kind::Server && self.peer == Peer::New;
         let absent = if is_a_guess { Gap::PeerUnproven(None) } else { Gap::AgentSilent(hole.host) };
         match hole.why {
             Why::Lost => Some(Edge::Broken(Gap::AgentDropped(hole.host))),
-            Why::Missing | Why::Namesake => Some(Edge::Broken(Gap::PeerUnproven(None))),
+            Why::Missing | Why::ClashingAgent => Some(Edge::Broken(Gap::PeerUnproven(None))),
             Why::Paused => Some(Edge::Broken(absent)),
             _ => unless_it_comes(absent),
         }
@@ -292,7 +292,7 @@ impl<'a> LoneSpan<'a> {
         match (peer, why) {
             (Peer::Front, Why::Behind | Why::Awaited) => Some(of_any_host),
             // A new process judges these before it has heard of any address or service.
-            (Peer::New, Why::Namesake) if self.ended_ns() < self.fleet.view_began_ns()[0] => Some(of_any_host),
+            (Peer::New, Why::ClashingAgent) if self.ended_ns() < self.fleet.view_began_ns()[0] => Some(of_any_host),
             (Peer::Front, _) => {
                 let replicas = self.route.into_iter().flat_map(|route| &route.services);
                 replicas.filter_map(running).next().or_else(|| find(Hosts::Unfamiliar))
@@ -301,7 +301,7 @@ impl<'a> LoneSpan<'a> {
                 .find_map(running)
                 .or_else(|| find(Hosts::Unfamiliar))
                 .or_else(|| as_callee(Hosts::NotServing)),
-            (Peer::New, Why::Paused | Why::Lost | Why::Missing | Why::Namesake) => {
+            (Peer::New, Why::Paused | Why::Lost | Why::Missing | Why::ClashingAgent) => {
                 counterparts.filter(|it| self.is_likely(**it)).find_map(running)
             }
             (Peer::Foreign, Why::Behind) => {
@@ -363,7 +363,7 @@ impl<'a> LoneSpan<'a> {
             (_, Some(route), _) => {
                 !route.translated && self.is_contested() || !route.often_misses() || route.always_joined && is_patient
             }
-            (_, None, Some(owner)) if self.misses_namesake(owner) => true,
+            (_, None, Some(owner)) if self.misses_clashing_agent(owner) => true,
             (_, None, Some(owner)) if owner == self.span.instance.host() || self.may_be_forwarded() => false,
             (_, None, Some(owner)) => is_patient || self.fleet.coverage.has_stalled(owner),
             (_, None, None) => is_patient && self.is_contested(),
@@ -414,9 +414,9 @@ impl<'a> LoneSpan<'a> {
     }
 
     /// One of several agents under that name was silent about then, by the clock of another.
-    fn misses_namesake(&self, host: Name) -> bool {
+    fn misses_clashing_agent(&self, host: Name) -> bool {
         let mut holes = self.fleet.coverage.holes_of(host, &self.fleet.clocks);
-        holes.any(|hole| hole.why == Why::Namesake && self.is_near(hole))
+        holes.any(|hole| hole.why == Why::ClashingAgent && self.is_near(hole))
     }
 
     /// Its batches of then have not come, though later ones have. A repeat or a backlog may yet bring them.
@@ -427,7 +427,7 @@ impl<'a> LoneSpan<'a> {
     }
 
     /// An agent that has only greeted loses its address with the next batch of another under its name.
-    fn may_be_at_a_namesake(&self) -> bool {
+    fn may_be_at_a_clashing_agent(&self) -> bool {
         let (from_ns, until_ns) = self.period_ns();
         let from_ns = from_ns.saturating_sub(GIVEN_UP_AFTER_NS);
         self.owner.is_none()
@@ -494,7 +494,7 @@ impl<'a> LoneSpan<'a> {
         (has_agents || self.owner.is_none() && self.fleet.routes.is_proxy(&self.key)) && !self.needs_no_callee()
     }
 
-    /// This seat knows little of its address, and monitored services do such work.
+    /// This worker knows little of its address, and monitored services do such work.
     fn may_be_a_new_front(&self) -> bool {
         let could_be_peer = |&service: &Name| self.span.kind == Kind::Server || self.is_likely(service);
         (self.peer, self.owner) == (Peer::New, None)
@@ -566,14 +566,14 @@ impl<'a> LoneSpan<'a> {
     /// Its other side may have been given up at its deadline, and forgotten since.
     fn may_be_forgotten(&self) -> bool {
         let (fleet, ended_ns, deadline_ns) = (self.fleet, self.ended_ns(), self.others_deadline_ns());
-        // Its sector may have moved, or it may have been linked again after it had met that side.
+        // Its join partition may have moved, or it may have been linked again after it had met that side.
         let [view_ns, _] = fleet.view_began_ns();
         // A long request that comes late was never announced, so its other sides were given up soon after they began.
         let is_late = self.fragment_end_ns.saturating_add(2 * WAIT_NS) < fleet.horizon_ns;
         let given_up_ns = self.period_ns().0.min(self.fragment_end_ns).saturating_add(WAIT_NS);
         deadline_ns < view_ns
-            // Nothing waits for a silent namesake.
-            || ended_ns < view_ns && self.misses_namesake(self.span.instance.host())
+            // Nothing waits for a silent clashing agent.
+            || ended_ns < view_ns && self.misses_clashing_agent(self.span.instance.host())
             || is_late && given_up_ns < fleet.horizon_ns.saturating_sub(GAP_KEPT_NS)
             || self.was_unknown() && (ended_ns < view_ns || deadline_ns < fleet.horizon_ns)
     }
@@ -598,7 +598,7 @@ impl<'a> LoneSpan<'a> {
             && !self.owner.is_some_and(|owner| self.has_hole(owner))
     }
 
-    /// A long request's caller may have given up before the present view, whose seats are told only some such calls.
+    /// A long request's caller may have given up before the present view, whose workers are told only some such calls.
     pub fn may_have_outlived_its_call(&self) -> bool {
         let began_ns = self.period_ns().0;
         self.span.kind == Kind::Server
@@ -673,7 +673,7 @@ impl<'a> LoneSpan<'a> {
             _ if !self.has_other_side() || self.peer == Peer::Unmonitored => return None,
             _ if matches!(self.peer, Peer::Host(_)) && !self.may_be_forwarded() => return None,
             _ if self.would_be_alone_anyway() => return None,
-            Edge::Broken(_) if self.may_be_at_a_namesake() => return None,
+            Edge::Broken(_) if self.may_be_at_a_clashing_agent() => return None,
             Edge::Outside => (self.is_proof_news() && !self.may_have_been_lost()).then(|| self.period_ns().0),
             // Or a route with both kinds of peer would learn from its joins alone for as long as any host is late.
             Edge::Broken(Gap::PeerUnproven(Some(_))) if self.peer == Peer::Front && !self.expects_agent() => None,
@@ -691,7 +691,7 @@ impl<'a> LoneSpan<'a> {
     fn may_have_been_lost(&self) -> bool {
         let (holes, (from_ns, until_ns)) = (&self.fleet.coverage.survey.holes, self.period_ns());
         let has_hole = |hosts| {
-            [Why::Paused, Why::Missing, Why::Namesake, Why::Lost]
+            [Why::Paused, Why::Missing, Why::ClashingAgent, Why::Lost]
                 .into_iter()
                 .any(|why| holes.find(hosts, why, from_ns, until_ns).is_some())
         };

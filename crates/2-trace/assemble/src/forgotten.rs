@@ -1,5 +1,5 @@
-//! Given-up calls that their hosts' owners no longer keep. A seat that takes over a sector is not told of those, so it must
-//! not take a request that one of them may have made for a user's.
+//! Given-up calls that their hosts' owners no longer keep. A worker that takes over a join partition is not told of
+//! those, so it must not take a request that one of them may have made for a user's.
 
 use std::collections::BTreeMap;
 

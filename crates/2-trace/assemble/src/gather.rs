@@ -13,19 +13,19 @@ use slab::Slab;
 
 use self::kept::Kept;
 use self::repair::Repairs;
+use crate::arena::{Answer, Arena, Held, Label, Marks};
+use crate::call_silence::CallSilences;
 use crate::fleet::Fleet;
 use crate::habits::{Conduct, Habits};
-use crate::hush::Hushes;
+use crate::inbox::{Beyond, CalleeNote, Claim, Delivery, Home, Inbox, Root, Spot, Standing, Verdict};
 use crate::losses::{Doubt, Losses, unseen_parent};
-use crate::mail::{Beyond, CalleeNote, Claim, Delivery, Home, Mail, Root, Spot, Standing, Verdict};
+use crate::outboxes::Outboxes;
 use crate::parentless::ParentlessCalls;
-use crate::post::Post;
 use crate::reasons::Gap;
 use crate::routes::RouteKey;
-use crate::shelf::{Answer, Held, Label, Marks, Shelf};
 use crate::tree::PackedTree;
 use crate::warm::{CHUNK, Depth, warm, warm_first, warm_in_depth};
-use crate::wire::{Core, Glossary, PieceParts, Sheet, read_delivery};
+use crate::wire::{Core, Dictionary, PieceParts, Sheet, read_delivery};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
@@ -40,12 +40,12 @@ const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
 
 #[derive(Default)]
 pub(crate) struct Gatherer {
-    shelf: Shelf,
+    arena: Arena,
     /// By serial number, for the few fragments that have any.
     notes: FxHashMap<u32, Notes>,
-    /// The trees whose roots have claimed their callees, and left the shelf.
+    /// The trees whose roots have claimed their callees, and left the arena.
     trees: Slab<PackedTree>,
-    /// Those on the shelf that have not been sent, and those in `trees`.
+    /// Those on the arena that have not been sent, and those in `trees`.
     pub spans: usize,
     pub gathered: Vec<PackedTree>,
     /// Emptied buffers of trees. The latest are still in the cache.
@@ -54,7 +54,7 @@ pub(crate) struct Gatherer {
     own_piece: Sheet,
     pub habits: Habits,
     pub losses: Losses,
-    pub hushes: Hushes,
+    pub call_silences: CallSilences,
     parentless: ParentlessCalls,
     sharing: Sharing,
     sweep_ns: Option<i64>,
@@ -105,19 +105,19 @@ fn known_place(fragment: &Fragment, is_flush: bool) -> (Marks, Option<Gap>, Opti
 
 /// For a verdict that came too late to count. If it names a callee that will never be claimed, that becomes a root.
 #[cold]
-fn disown(verdict: &Verdict, claimed: Option<Home>, post: &mut Post) {
+fn disown(verdict: &Verdict, claimed: Option<Home>, outboxes: &mut Outboxes) {
     if let Some(home) = verdict.beyond.partner().filter(|&callee| verdict.to.span > 0 && claimed != Some(callee)) {
         let (to, gap) = (Spot { home, span: 0 }, Some(Gap::SealedApart.into()));
-        post.verdict(Verdict { to, beyond: Beyond::Nothing, is_twin: false, gap, cause: None });
+        outboxes.verdict(Verdict { to, beyond: Beyond::Nothing, is_twin: false, gap, cause: None });
     }
 }
 
 impl Gatherer {
-    pub fn accept(&mut self, linked: &[&Linked], fleet: &Fleet, post: &mut Post) {
+    pub fn accept(&mut self, linked: &[&Linked], fleet: &Fleet, outboxes: &mut Outboxes) {
         let (mut hosts, mut spans) = (Vec::new(), Vec::new());
         for chunk in linked.chunks(CHUNK) {
-            self.warm_steps(chunk, (&mut hosts, &mut spans), fleet, post);
-            chunk.iter().for_each(|linked| self.accept_step(linked, fleet, post));
+            self.warm_steps(chunk, (&mut hosts, &mut spans), fleet, outboxes);
+            chunk.iter().for_each(|linked| self.accept_step(linked, fleet, outboxes));
         }
     }
 
@@ -127,12 +127,12 @@ impl Gatherer {
         steps: &[&'a Linked],
         (hosts, spans): (&mut Vec<Name>, &mut Vec<&'a Span>),
         fleet: &Fleet,
-        post: &Post,
+        outboxes: &Outboxes,
     ) {
         hosts.clear();
         spans.clear();
         for Linked { fragments, unfinished, still_unfinished, progress, .. } in steps {
-            warm_first(&progress.lulls, FRAGMENTS_AHEAD);
+            warm_first(&progress.idle_periods, FRAGMENTS_AHEAD);
             warm_first(fragments, 2 * FRAGMENTS_AHEAD);
             spans.extend(unfinished.iter().chain(still_unfinished).take(FRAGMENTS_AHEAD).inspect(|&span| warm(span)));
             hosts.extend(fragments.first().map(|_| progress.host));
@@ -147,7 +147,7 @@ impl Gatherer {
         }
         warm_in_depth!([1], &*hosts, |&host, depth| self.warm_host(host, depth));
         warm_in_depth!([0, 1, 2], &*spans, |span, depth| {
-            post.encoder.warm(span, depth);
+            outboxes.encoder.warm(span, depth);
             match span.kind {
                 Kind::Server => self.habits.warm(span, depth - 1),
                 Kind::Client => {
@@ -162,26 +162,27 @@ impl Gatherer {
 
     #[inline(always)]
     fn warm_host(&self, host: Name, depth: Depth) {
-        self.hushes.warm(host, depth);
+        self.call_silences.warm(host, depth);
         if let Some(kept) = &self.kept {
             kept.warm(host, depth);
         }
     }
 
-    fn accept_step(&mut self, linked: &Linked, fleet: &Fleet, post: &mut Post) {
+    fn accept_step(&mut self, linked: &Linked, fleet: &Fleet, outboxes: &mut Outboxes) {
         // First, since a step that ends in a flush has some of them in its fragments too.
         for open in [&linked.unfinished, &linked.still_unfinished].into_iter().filter(|open| !open.is_empty()) {
-            post.stubs(open, Standing::Open);
+            outboxes.stubs(open, Standing::Open);
         }
         self.sharing.hear(linked);
-        if linked.fragments.is_empty() && !linked.progress.lulls.iter().any(|lull| lull.has_ended) {
+        if linked.fragments.is_empty() && !linked.progress.idle_periods.iter().any(|idle_period| idle_period.has_ended)
+        {
             return;
         }
         let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
         let offset_ns = anchor.map_or_else(|| fleet.clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
         let uncovered = fleet.coverage.lapses.of(host);
         let blind_spots = fleet.blind_spots.of(host);
-        let has_hush = self.hushes.hear(linked, &self.habits, fleet);
+        let has_call_silence = self.call_silences.hear(linked, &self.habits, fleet);
         self.parentless.hear(linked, fleet.now_ns);
         // A span ends before it arrives, whatever its clock says.
         let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
@@ -202,7 +203,7 @@ impl Gatherer {
             let intact = if let Some(Doubt::Slight(probability)) = doubt { probability } else { 1.0 };
             let exposure = blind_spots.map(|spots| spots.exposure(fragment, &self.habits));
             let in_sight = exposure.as_ref().map_or(1.0, |it| it.chance_of_none());
-            let home = self.hold(fragment, linked.is_flush, [intact, in_sight], offset_ns, post);
+            let home = self.hold(fragment, linked.is_flush, [intact, in_sight], offset_ns, outboxes);
             if let Some(exposure) = &exposure {
                 exposure.kinds().for_each(|kind| self.note(home, Some(Gap::BlindSpot(kind, host).into()), None));
             }
@@ -213,7 +214,7 @@ impl Gatherer {
                 self.note(home, gap.map(Into::into), None);
             }
             let Fragment::Request { request, calls, .. } = fragment else { continue };
-            if linked.robbed.binary_search(&request.id).is_ok() {
+            if linked.may_lack_calls.binary_search(&request.id).is_ok() {
                 self.note(home, Some(Gap::CallsMissing(host).into()), None);
                 continue;
             }
@@ -222,11 +223,15 @@ impl Gatherer {
                 Some(Doubt::Real) => {
                     (self.losses.hold(home, request, &self.habits, fleet), Some(Gap::AgentDropped(host)))
                 }
-                _ => (has_hush && self.hushes.hold(home, request, calls, (&self.habits, fleet), to_cluster_ns), None),
+                _ => (
+                    has_call_silence
+                        && self.call_silences.hold(home, request, calls, (&self.habits, fleet), to_cluster_ns),
+                    None,
+                ),
             };
             if is_held {
                 // It waits as if for one more verdict.
-                self.shelf.get(home).expect("it was just added").label.unanswered += 1;
+                self.arena.get(home).expect("it was just added").label.unanswered += 1;
             } else if let Some(gap) = gap {
                 self.note(home, request.end_ns.map(|_| gap.into()), None);
             } else if is_sampled && doubt.is_none() && !exposure.is_some_and(|it| it.is_untypical) {
@@ -237,21 +242,21 @@ impl Gatherer {
     }
 
     /// Lets go of the fragments whose spans are in committed traces.
-    pub fn release(&mut self, sealed: &[&(Name, Vec<u64>)], glossary: &Glossary, post: &mut Post) {
+    pub fn release(&mut self, sealed: &[&(Name, Vec<u64>)], dictionary: &Dictionary, outboxes: &mut Outboxes) {
         let Some(serials) = self.kept.as_mut().map(|kept| kept.take(sealed)) else { return };
-        let place = post.place;
+        let place = outboxes.place;
         for (index, &serial) in serials.iter().enumerate() {
             serials
                 .get(index + CHUNK)
                 .into_iter()
-                .for_each(|&serial| self.shelf.warm(Home { place, serial }, size_of::<Label>()));
-            self.withdraw(Home { place, serial }, glossary, post);
+                .for_each(|&serial| self.arena.warm(Home { place, serial }, size_of::<Label>()));
+            self.withdraw(Home { place, serial }, dictionary, outboxes);
             self.let_go(Home { place, serial });
         }
     }
 
     fn let_go(&mut self, home: Home) {
-        let Some(Held { label, .. }) = self.shelf.get(home) else { return };
+        let Some(Held { label, .. }) = self.arena.get(home) else { return };
         label.marks |= Marks::GONE;
         if !label.marks.contains(Marks::SENT) {
             self.spans -= label.span_count();
@@ -259,17 +264,17 @@ impl Gatherer {
         if label.marks.contains(Marks::HAS_NOTES) {
             self.notes.remove(&home.serial);
         }
-        self.shelf.release(home.serial);
+        self.arena.release(home.serial);
     }
 
-    pub fn release_held(&mut self, fleet: &Fleet, post: &mut Post) {
-        let hushed = self.hushes.release(&mut self.habits, fleet).into_iter();
+    pub fn release_held(&mut self, fleet: &Fleet, outboxes: &mut Outboxes) {
+        let silenced = self.call_silences.release(&mut self.habits, fleet).into_iter();
         let lossy = self.losses.release(fleet).into_iter().map(|(home, host)| (home, host.map(Gap::AgentDropped)));
-        for (home, gap) in hushed.map(|(home, host)| (home, host.map(Gap::CallsMissing))).chain(lossy) {
+        for (home, gap) in silenced.map(|(home, host)| (home, host.map(Gap::CallsMissing))).chain(lossy) {
             self.note(home, gap.map(Into::into), None);
-            let Some(Held { label, .. }) = self.shelf.get(home) else { continue };
+            let Some(Held { label, .. }) = self.arena.get(home) else { continue };
             label.unanswered -= 1;
-            self.advance(home, post);
+            self.advance(home, outboxes);
         }
     }
 
@@ -280,7 +285,7 @@ impl Gatherer {
         is_flush: bool,
         [intact, in_sight]: [f32; 2],
         offset_ns: i64,
-        post: &mut Post,
+        outboxes: &mut Outboxes,
     ) -> Home {
         let (marks, gap, cause) = known_place(fragment, is_flush);
         // A request has no link to be inferred, so its confidence travels in that place, with any call of another trace that it awaited.
@@ -311,9 +316,9 @@ impl Gatherer {
             inference.get_or_insert((Rating::CERTAIN, &[])).0.scale(DoubtCause::BlindSpot, in_sight);
         }
         let has_request = marks.contains(Marks::HAS_REQUEST);
-        let home = Home { place: post.place, serial: self.shelf.next_serial() };
+        let home = Home { place: outboxes.place, serial: self.arena.next_serial() };
         let (end_ns, head_number) = (head.last_ns().saturating_sub(offset_ns), u32::from(!has_request));
-        self.shelf.add(
+        self.arena.add(
             head_number as usize + calls.len(),
             marks,
             #[inline(always)]
@@ -324,9 +329,9 @@ impl Gatherer {
                 let (mut previous, mut head_shared_bytes, mut number) = (None, None, head_number);
                 loop {
                     let start = out.len();
-                    let core = post.encoder.write_core(span, out);
+                    let core = outboxes.encoder.write_core(span, out);
                     let rated = inference.map(|(rating, others)| (rating.get(), others));
-                    post.encoder.write_details(
+                    outboxes.encoder.write_details(
                         (span, &core),
                         rated,
                         cause.take(),
@@ -334,7 +339,7 @@ impl Gatherer {
                         out,
                     );
                     let text = out.text(start);
-                    post.stub(
+                    outboxes.stub(
                         Core { span, pairing: core.pairing, text, length: core.length },
                         Spot { home, span: number },
                         end_ns,
@@ -359,7 +364,7 @@ impl Gatherer {
 
     #[cold]
     fn add_notes(&mut self, home: Home, gap: Option<Reason>, cause: Option<Cause>) {
-        if let Some(held) = self.shelf.get(home) {
+        if let Some(held) = self.arena.get(home) {
             held.label.marks |= Marks::HAS_NOTES;
             let notes = self.notes.entry(home.serial).or_default();
             notes.gaps.extend(gap.filter(|gap| !notes.gaps.contains(gap)));
@@ -367,24 +372,24 @@ impl Gatherer {
         }
     }
 
-    pub fn warm(&self, mail: &Mail) {
-        mail.deliveries.iter().filter_map(|(slot, _)| self.trees.get(*slot as usize)).for_each(warm);
-        mail.verdicts.iter().for_each(|verdict| self.shelf.warm(verdict.to.home, LABEL_AND_ANSWERS_BYTES_TYPICAL));
-        mail.claims.iter().for_each(|claim| self.shelf.warm(claim.fragment, FRAGMENT_BYTES_TYPICAL));
-        mail.deliveries.iter().filter_map(|(slot, _)| self.trees.get(*slot as usize)).for_each(PackedTree::warm_end);
+    pub fn warm(&self, inbox: &Inbox) {
+        inbox.deliveries.iter().filter_map(|(slot, _)| self.trees.get(*slot as usize)).for_each(warm);
+        inbox.verdicts.iter().for_each(|verdict| self.arena.warm(verdict.to.home, LABEL_AND_ANSWERS_BYTES_TYPICAL));
+        inbox.claims.iter().for_each(|claim| self.arena.warm(claim.fragment, FRAGMENT_BYTES_TYPICAL));
+        inbox.deliveries.iter().filter_map(|(slot, _)| self.trees.get(*slot as usize)).for_each(PackedTree::warm_end);
     }
 
-    pub fn take_mail(&mut self, mail: &Mail, post: &mut Post) {
-        mail.callees.iter().for_each(|&note| self.take_callee(note, post.place));
-        mail.verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
-        mail.claims.iter().for_each(|&claim| self.take_claim(claim, post));
-        mail.deliveries.iter().for_each(|(slot, delivery)| self.take_delivery(*slot, delivery));
+    pub fn take_inbox(&mut self, inbox: &Inbox, outboxes: &mut Outboxes) {
+        inbox.callees.iter().for_each(|&note| self.take_callee(note, outboxes.place));
+        inbox.verdicts.iter().for_each(|verdict| self.take_verdict(verdict, outboxes));
+        inbox.claims.iter().for_each(|&claim| self.take_claim(claim, outboxes));
+        inbox.deliveries.iter().for_each(|(slot, delivery)| self.take_delivery(*slot, delivery));
     }
 
     fn take_callee(&mut self, note: CalleeNote, place: u32) {
         match note {
             CalleeNote::ForFragment { serial, call, callee } => {
-                let Some(held) = self.shelf.get(Home { place, serial }) else { return };
+                let Some(held) = self.arena.get(Home { place, serial }) else { return };
                 held.label.marks |= Marks::HAS_NOTES;
                 self.notes.entry(serial).or_default().callees.push((call, callee));
             }
@@ -394,13 +399,13 @@ impl Gatherer {
         }
     }
 
-    fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
-        let Some(Held { label, answers, .. }) = self.shelf.get(verdict.to.home) else {
-            return disown(verdict, None, post);
+    fn take_verdict(&mut self, verdict: &Verdict, outboxes: &mut Outboxes) {
+        let Some(Held { label, answers, .. }) = self.arena.get(verdict.to.home) else {
+            return disown(verdict, None, outboxes);
         };
         match (verdict.to.span.checked_sub(1), verdict.beyond) {
             (Some(call), _) if answers[call as usize].has_come() => {
-                return disown(verdict, answers[call as usize].callee(), post);
+                return disown(verdict, answers[call as usize].callee(), outboxes);
             }
             (Some(call), _) => {
                 answers[call as usize] = Answer::of(verdict);
@@ -417,28 +422,28 @@ impl Gatherer {
         self.note(verdict.to.home, verdict.gap, verdict.cause.filter(|_| is_root));
         self.note(verdict.to.home, verdict.gap.filter(|_| is_root).and_then(Gap::lacking_caller), None);
         if can_leave {
-            self.advance(verdict.to.home, post);
+            self.advance(verdict.to.home, outboxes);
         }
     }
 
-    fn take_claim(&mut self, Claim { fragment: home, caller, round, root, is_twin }: Claim, post: &mut Post) {
+    fn take_claim(&mut self, Claim { fragment: home, caller, round, root, is_twin }: Claim, outboxes: &mut Outboxes) {
         let by = [caller.place, caller.serial];
         let is_renewed = |label: &Label| {
             label.marks.contains(Marks::CLAIMED) && by == { label.caller } && round != label.callers_round
         };
-        match self.shelf.get(home) {
+        match self.arena.get(home) {
             Some(Held { label, .. }) if label.is_unclaimed() || is_renewed(label) => {
                 (label.root, label.caller, label.callers_round) = ([root.place, root.slot], by, round);
                 label.marks |= Marks::CLAIMED | Marks::HAS_CALLER;
                 label.marks.set(Marks::TWIN, is_twin);
                 if label.marks.contains(Marks::SENT) {
-                    self.unsend(home, post);
+                    self.unsend(home, outboxes);
                 }
-                self.advance(home, post);
+                self.advance(home, outboxes);
             }
             _ => {
                 let (marks, gaps) = (Marks::empty(), &[Gap::SealedApart.into()]);
-                post.deliver(root, &PieceParts { home, marks, gaps, answers: &[], spans: &[] });
+                outboxes.deliver(root, &PieceParts { home, marks, gaps, answers: &[], spans: &[] });
             }
         }
     }
@@ -460,8 +465,8 @@ impl Gatherer {
     }
 
     /// Claims a fragment's callees and sends it on its way, once it has a role and all its verdicts.
-    fn advance(&mut self, home: Home, post: &mut Post) {
-        let Some(Held { label, answers, spans }) = self.shelf.get(home).filter(|held| held.label.is_ready_to_leave())
+    fn advance(&mut self, home: Home, outboxes: &mut Outboxes) {
+        let Some(Held { label, answers, spans }) = self.arena.get(home).filter(|held| held.label.is_ready_to_leave())
         else {
             return;
         };
@@ -472,7 +477,7 @@ impl Gatherer {
             notes.map_or((&[][..], None, &[][..]), |it| (&it.gaps[..], it.cause, &it.callees[..]));
         let root = match marks.contains(Marks::ROOT) {
             true => Root {
-                place: post.place,
+                place: outboxes.place,
                 slot: self.trees.insert(PackedTree::new(
                     home,
                     round,
@@ -485,12 +490,12 @@ impl Gatherer {
         for &(call, callee) in callees {
             match marks.contains(Marks::ROOT) {
                 true => self.trees[root.slot as usize].callees.push((call, callee)),
-                false => post.callee(root.place, CalleeNote::ForTree { slot: root.slot, call, callee }),
+                false => outboxes.callee(root.place, CalleeNote::ForTree { slot: root.slot, call, callee }),
             }
         }
         for answer in &*answers {
             if let Some(fragment) = answer.callee() {
-                post.claim(Claim { fragment, caller: home, round, root, is_twin: answer.is_twin() });
+                outboxes.claim(Claim { fragment, caller: home, round, root, is_twin: answer.is_twin() });
             }
         }
         let spans = &spans[usize::from(label.shared_bytes) * usize::from(marks.contains(Marks::TWIN))..];
@@ -504,7 +509,7 @@ impl Gatherer {
             self.take_delivery(root.slot, &read_delivery(home.place, &mut own.text(0)));
             self.own_piece = own;
         } else {
-            post.deliver(root, &piece);
+            outboxes.deliver(root, &piece);
         }
         if self.kept.is_none() {
             self.let_go(home);
@@ -512,7 +517,7 @@ impl Gatherer {
     }
 
     /// Makes roots of fragments that nothing will claim, and forgets the hosts and processes that have gone.
-    pub fn sweep(&mut self, fleet @ &Fleet { horizon_ns, .. }: &Fleet, post: &mut Post) {
+    pub fn sweep(&mut self, fleet @ &Fleet { horizon_ns, .. }: &Fleet, outboxes: &mut Outboxes) {
         if horizon_ns == i64::MIN || self.sweep_ns.is_some_and(|sweep_ns| horizon_ns < sweep_ns) {
             return;
         }
@@ -520,18 +525,18 @@ impl Gatherer {
         self.leapt_ns = self.leapt_ns.saturating_add((horizon_ns.saturating_sub(due_ns) - UNCLAIMED_NS_MAX / 4).max(0));
         let horizon_ns = horizon_ns.saturating_sub(self.leapt_ns);
         self.forget_abandoned(horizon_ns);
-        for serial in self.shelf.sweep(horizon_ns, UNCLAIMED_NS_MAX) {
-            let home = Home { place: post.place, serial };
-            if let Some(held) = self.shelf.get(home).filter(|held| held.label.is_unclaimed()) {
+        for serial in self.arena.sweep(horizon_ns, UNCLAIMED_NS_MAX) {
+            let home = Home { place: outboxes.place, serial };
+            if let Some(held) = self.arena.get(home).filter(|held| held.label.is_unclaimed()) {
                 held.label.marks = held.label.marks.difference(Marks::HAS_CALLER) | Marks::ROOT;
                 self.note(home, Some(Gap::NeverClaimed.into()), None);
-                self.advance(home, post);
+                self.advance(home, outboxes);
             }
         }
         self.kept.iter_mut().for_each(Kept::sweep);
         self.parentless.sweep(fleet.now_ns);
-        self.hushes.keep_only(|host| fleet.coverage.has_heard(host));
-        let held_ns = self.shelf.first_swept_ns().unwrap_or(horizon_ns);
-        post.encoder.sweep(horizon_ns, held_ns.saturating_sub(UNCLAIMED_NS_MAX));
+        self.call_silences.keep_only(|host| fleet.coverage.has_heard(host));
+        let held_ns = self.arena.first_swept_ns().unwrap_or(horizon_ns);
+        outboxes.encoder.sweep(horizon_ns, held_ns.saturating_sub(UNCLAIMED_NS_MAX));
     }
 }

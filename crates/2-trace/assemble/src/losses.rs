@@ -9,11 +9,11 @@ use reqpath_records::{Call, Instance, Lapse, MILLISECOND_NS, Name, Span, Uncover
 use crate::WAIT_NS;
 use crate::fleet::{Fleet, MARGIN_NS, NOTICE_NS};
 use crate::habits::{Habit, Habits};
+use crate::inbox::Home;
 use crate::lost_calls::{self, LostCall};
-use crate::mail::Home;
 use crate::reasons::Gap;
 
-/// Between two seats' estimates of one clock, beyond its uncertainty.
+/// Between two workers' estimates of one clock, beyond its uncertainty.
 const SKEW_NS: i64 = 2 * MILLISECOND_NS;
 /// With fewer requests that ended at as many calls, under nine in ten such requests would be rated whole.
 const STOPPED_MIN: u32 = 8;
@@ -93,8 +93,8 @@ impl Losses {
         let skew_ns = fleet.clocks.uncertainty_ns(host).saturating_add(SKEW_NS);
         let from_ns = fleet.clocks.correct(host, request.start_ns).saturating_sub(skew_ns);
         let until_ns = fleet.clocks.correct(host, request.last_ns()).saturating_add(skew_ns);
-        // Lost calls are not remembered for long, nor told again to a new seat.
-        let known_since_ns = fleet.now_ns.saturating_sub(lost_calls::KEPT_NS - 2 * WAIT_NS).max(fleet.seated_ns);
+        // Lost calls are not remembered for long, nor told again to a new worker.
+        let known_since_ns = fleet.now_ns.saturating_sub(lost_calls::KEPT_NS - 2 * WAIT_NS).max(fleet.leased_ns);
         let can_tell = (known_since_ns..fleet.now_ns).contains(&from_ns) && habits.has_only_visible_calls(request);
         let calls = LostCall { address: request.local.octets, from_ns, until_ns: until_ns.min(fleet.now_ns) };
         self.held.extend(can_tell.then_some(Held { home, instance: request.instance, calls, passed_ns: None }));
@@ -111,15 +111,15 @@ impl Losses {
             if calls.until_ns.saturating_add(MARGIN_NS) < fleet.all_reported_ns() {
                 passed_ns.get_or_insert([fleet.now_ns, fleet.horizon_ns]);
             }
-            // Reports leap ahead as a backlog drains, and the seats still need their time to find a callee and tell of it.
-            // The horizon moves only while every seat is heard.
+            // Reports leap ahead as a backlog drains, and the workers still need their time to find a callee and tell
+            // of it. The horizon moves only while every worker is heard.
             let is_noticed = calls.until_ns.saturating_add(notice_ns) < fleet.all_reported_ns()
                 && passed_ns.is_some_and(|[time_ns, horizon_ns]| {
                     fleet.now_ns.saturating_sub(time_ns).min(fleet.horizon_ns.saturating_sub(horizon_ns))
                         >= notice_ns - MARGIN_NS
                 });
             // A loss can take both sides of a call, above all if one agent records both.
-            // And a seat that was lost may have been the only one to know.
+            // And a worker that was lost may have been the only one to know.
             let has_lost = || {
                 !fleet.is_repaired
                     || calls.from_ns < fleet.view_began_ns()[0]

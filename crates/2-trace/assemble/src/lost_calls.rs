@@ -1,5 +1,5 @@
-//! When the calls began that were served and that their own hosts did not record. Each seat sees a share of the callees,
-//! and tells the others.
+//! When the calls began that were served and that their own hosts did not record. Each worker sees a share of the
+//! callees, and tells the others.
 
 use reqpath_records::SECOND_NS;
 use rustc_hash::FxHashMap;
@@ -20,12 +20,12 @@ pub(crate) struct LostCall {
 #[derive(Clone, Default)]
 pub(crate) struct LostCalls {
     periods: FxHashMap<[u8; 16], Vec<(i64, i64)>>,
-    /// What the other seats have yet to hear.
+    /// What the other workers have yet to hear.
     pub news: Vec<LostCall>,
 }
 
 impl LostCalls {
-    /// Of a callee that this seat holds. It may be found many times.
+    /// Of a callee that this worker holds. It may be found many times.
     pub fn find(&mut self, call: LostCall) {
         if self.note(call) {
             self.news.push(call);

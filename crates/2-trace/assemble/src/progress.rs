@@ -1,4 +1,4 @@
-//! What the other seats are told of one host, when its [cohort](crate::coverage::Watermarks) does not say it all.
+//! What the other workers are told of one host, when its [cohort](crate::coverage::Watermarks) does not say it all.
 
 use reqpath_records::{ClockAnchor, HostProgress, Name, Uncovered};
 use serde::{Deserialize, Serialize};
@@ -10,9 +10,9 @@ pub(crate) struct Progress {
     pub reported_ns: i64,
     /// How far the host's linking trails that.
     pub unlinked_s: u32,
-    /// Since its seat heard this.
+    /// Since its worker heard this.
     pub age_ns: i64,
-    /// The host goes by this one of its seat's cohorts from now on.
+    /// The host goes by this one of its worker's cohorts from now on.
     pub cohort: Option<u8>,
     /// As in [`HostProgress`], like the rest.
     pub anchor: Option<ClockAnchor>,

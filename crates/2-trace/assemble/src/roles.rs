@@ -1,4 +1,4 @@
-//! What each host runs, and what those services serve and call, as every seat's glossary tells.
+//! What each host runs, and what those services serve and call, as every worker's dictionary tells.
 
 use reqpath_records::{Kind, Name};
 use rustc_hash::{FxHashMap, FxHashSet};

@@ -18,7 +18,7 @@ const ROUTES_MAX: usize = 1 << 20;
 const HOSTS_MAX: usize = 256;
 const SERVICES_MAX: usize = 16;
 /// Every checkpoint holds these.
-const LORE_ROUTES_MAX: usize = 10_000;
+const ASSEMBLER_CHECKPOINT_ROUTES_MAX: usize = 10_000;
 const ROUTE_KEPT_NS: i64 = 3600 * SECOND_NS;
 /// A host that has not answered on a route for this long has left it, unless its agent is silent.
 const HOST_KEPT_NS: i64 = 300 * SECOND_NS;
@@ -301,20 +301,20 @@ impl Routes {
         Some(route)
     }
 
-    /// What the hosts' own addresses do not tell, for a seat that starts with nothing.
-    pub fn lore(&self) -> Routes {
+    /// What the hosts' own addresses do not tell, for a worker that starts with nothing.
+    pub fn assembler_checkpoint(&self) -> Routes {
         let indirect = self.routes.iter().filter(|(_, route)| route.seen.translated || route.seen.often_misses());
-        let routes = indirect.take(LORE_ROUTES_MAX).map(|(key, route)| (key, route.clone())).collect();
+        let routes = indirect.take(ASSEMBLER_CHECKPOINT_ROUTES_MAX).map(|(key, route)| (key, route.clone())).collect();
         Routes::of(routes, self.strangers.clone())
     }
 
-    pub fn take_lore(&mut self, lore: Routes) {
-        for (service, told) in lore.strangers.iter() {
+    pub fn take_assembler_checkpoint(&mut self, assembler_checkpoint: Routes) {
+        for (service, told) in assembler_checkpoint.strangers.iter() {
             let strangers = self.strangers.get_or_default(service);
             strangers.proven = strangers.proven.max(told.proven);
             told.behind_nat.iter().for_each(|&caller| note_service(&mut strangers.behind_nat, caller));
         }
-        for (key, told) in lore.routes.iter() {
+        for (key, told) in assembler_checkpoint.routes.iter() {
             key.callee_address().into_iter().for_each(|address| self.called.insert(address, ()));
             let route = self.routes.get_or_insert_with(key, || told.clone());
             route.proven = route.proven.max(told.proven);

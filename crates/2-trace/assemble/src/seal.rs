@@ -7,12 +7,12 @@ use reqpath_records::{
 use rustc_hash::FxHashMap;
 
 use crate::fleet::Fleet;
-use crate::mail::Beyond;
+use crate::inbox::Beyond;
 use crate::placement::Placement;
 use crate::reasons::{Gap, chance_despite, chance_of_wholeness, is_note};
 use crate::tree::{PackedTree, Pieces};
 use crate::unread::name_unread_ends;
-use crate::wire::Glossaries;
+use crate::wire::Dictionaries;
 
 /// Having to move a fragment this far means that some clock is not where it was thought to be.
 const SUSPICIOUS_MOVE_NS: i64 = 20 * MILLISECOND_NS;
@@ -20,14 +20,14 @@ const SUSPICIOUS_MOVE_NS: i64 = 20 * MILLISECOND_NS;
 /// A tree gives more than one trace only if a part turns out not to fit in its parent.
 pub(crate) fn seal(
     trees: &[PackedTree],
-    glossaries: &Glossaries,
+    dictionaries: &Dictionaries,
     fleet: &Fleet,
     tag: u16,
     walker: &mut Walker,
     mut take: impl FnMut(Trace, &PackedTree),
 ) {
     let (spans, open, split_off, reasons, moves, callees) = Default::default();
-    let pieces = Pieces::open(trees, glossaries, &fleet.clocks);
+    let pieces = Pieces::open(trees, dictionaries, &fleet.clocks);
     let mut layout =
         Layout { fleet, pieces, tree: 0, split_off, spans, reasons, moves, open, callees, unsure_heads: Vec::new() };
     for (number, tree) in (0..).zip(trees) {

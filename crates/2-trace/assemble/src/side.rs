@@ -1,4 +1,5 @@
-//! One side of a call, as the join knows it. Seconds' worth of these wait at each seat, so it is under half of a span.
+//! One side of a call, as the join knows it. Seconds' worth of these wait at each worker, so it is under half of a
+//! span.
 
 use reqpath_records::{Endpoint, Exchange, Facts, Instance, Kind, Labels, Member, Name, Span, SpanId};
 

@@ -1,11 +1,11 @@
 //! All the fragments of one trace, as the bytes that were delivered to its root.
 
-use reqpath_records::{Callee, Cause, Seats, SpanId};
+use reqpath_records::{Callee, Cause, SpanId, WorkerIds};
 
 use crate::Clocks;
-use crate::mail::{Delivery, Home, seat_at};
+use crate::inbox::{Delivery, Home, worker_at};
 use crate::warm::{warm, warm_in_depth, warm_room};
-use crate::wire::{Glossaries, Piece, ROOM, Text, partners_in};
+use crate::wire::{Dictionaries, Piece, ROOM, Text, partners_in};
 
 const TREE_BYTES_TYPICAL: usize = 4 << 10;
 const HEADER_BYTES: usize = 12;
@@ -17,8 +17,8 @@ pub struct Origin {
     pub(crate) root: Home,
     /// Which of its root's trees it was.
     pub(crate) round: u8,
-    /// The seats that linked its spans.
-    pub sources: Seats,
+    /// The workers that linked its spans.
+    pub sources: WorkerIds,
 }
 
 pub(crate) struct PackedTree {
@@ -73,7 +73,7 @@ impl PackedTree {
     }
 
     pub fn origin(&self) -> Origin {
-        let sources = self.pieces().map(|(home, ..)| seat_at(home.place)).collect();
+        let sources = self.pieces().map(|(home, ..)| worker_at(home.place)).collect();
         Origin { root: self.root, round: self.round, sources }
     }
 
@@ -130,7 +130,7 @@ impl PackedTree {
 
 impl<'a> Pieces<'a> {
     /// Also warms their sites and their hosts' clocks, which laying out would wait for one at a time.
-    pub fn open(trees: &'a [PackedTree], glossaries: &'a Glossaries, clocks: &Clocks) -> Self {
+    pub fn open(trees: &'a [PackedTree], dictionaries: &'a Dictionaries, clocks: &Clocks) -> Self {
         let count: usize = trees.iter().map(|tree| tree.piece_count).sum();
         let mut places = vec![(Home { place: 0, serial: 0 }, 0, TAKEN); (2 * count).next_power_of_two()];
         let mut all = Vec::with_capacity(count + 1);
@@ -138,7 +138,7 @@ impl<'a> Pieces<'a> {
             for (home, _, text) in tree.pieces() {
                 let (index, place) = (all.len() as u32, Self::place(&mut places, number, home));
                 // A fragment that is claimed twice answers once with an empty piece, which may come first or second.
-                if !all.push_mut(Piece::open(text, glossaries.at(home.place))).is_empty() || place.1 == 0 {
+                if !all.push_mut(Piece::open(text, dictionaries.at(home.place))).is_empty() || place.1 == 0 {
                     *place = (home, number, index);
                 }
             }
@@ -170,18 +170,18 @@ mod tests {
     use reqpath_records::{Instance, Kind, Span};
 
     use super::*;
-    use crate::shelf::Marks;
+    use crate::arena::Marks;
     use crate::wire::{Encoder, PieceParts, Sheet, read_delivery};
 
     #[test]
     fn a_fragment_that_is_claimed_twice_gives_its_spans_whichever_answer_comes_first() {
-        let (home, mut glossaries) = (Home { place: 0, serial: 1 }, Glossaries::default());
+        let (home, mut dictionaries) = (Home { place: 0, serial: 1 }, Dictionaries::default());
         let (mut encoder, mut core) = (Encoder::default(), Sheet::default());
         encoder.write_core(
             &Span::new(SpanId(1), Instance::named("a", "a", "a"), Kind::Server, "GET".into(), 0),
             &mut core,
         );
-        glossaries.of_seat(seat_at(0), 1)[0].extend(encoder.news_for(seat_at(0)), &mut Default::default());
+        dictionaries.of_worker(worker_at(0), 1)[0].extend(encoder.news_for(worker_at(0)), &mut Default::default());
         for answers in [[Marks::empty(), Marks::HAS_REQUEST], [Marks::HAS_REQUEST, Marks::empty()]] {
             let mut tree = PackedTree::new(Home { place: 0, serial: 0 }, 0, None, Vec::new());
             for marks in answers {
@@ -192,7 +192,7 @@ mod tests {
             }
             tree.pieces.extend([0; ROOM]);
             let trees = [tree];
-            let mut pieces = Pieces::open(&trees, &glossaries, &Clocks::default());
+            let mut pieces = Pieces::open(&trees, &dictionaries, &Clocks::default());
             let index = pieces.take(0, home).unwrap();
             assert!(!pieces.all[index].is_empty());
         }

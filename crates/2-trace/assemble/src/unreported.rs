@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 const CALLS_MIN: u32 = 3;
 const LENGTH_NS_MIN: i64 = 300 * MILLISECOND_NS;
 /// A run is taken to go on this long after its last known call, since a caller is sealed before its callee is given up.
-const LULL_NS: i64 = 2 * SECOND_NS;
+const IDLE_PERIOD_NS: i64 = 2 * SECOND_NS;
 /// Between a call's time as its callee saw it and as its request did.
 const SKEW_NS: i64 = 50 * MILLISECOND_NS;
 /// Runs are forgotten this long after their last call.
@@ -35,7 +35,7 @@ pub(crate) struct Unreported {
 
 impl Run {
     fn is_near(self, time_ns: i64) -> bool {
-        (self.first_ns.saturating_sub(LULL_NS)..self.last_ns.saturating_add(LULL_NS)).contains(&time_ns)
+        (self.first_ns.saturating_sub(IDLE_PERIOD_NS)..self.last_ns.saturating_add(IDLE_PERIOD_NS)).contains(&time_ns)
     }
 }
 
@@ -57,7 +57,7 @@ impl Unreported {
         let run = self.suspected.entry(host).or_insert(fresh);
         let has_lapsed = time_ns > run.last_ns && !run.is_near(time_ns);
         let Run { first_ns, last_ns, calls } = if has_lapsed { fresh } else { *run };
-        if time_ns < first_ns.saturating_sub(LULL_NS) {
+        if time_ns < first_ns.saturating_sub(IDLE_PERIOD_NS) {
             return;
         }
         let calls = calls.saturating_add(u32::from(!(first_ns..=last_ns).contains(&time_ns)));

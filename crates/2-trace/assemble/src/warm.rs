@@ -1,4 +1,4 @@
-//! Most letters lead to memory that was last touched seconds ago. Asking for it for many letters before handling any
+//! Most messages lead to memory that was last touched seconds ago. Asking for it for many messages before handling any
 //! lets the processor wait for all of it at once, where handling them in turn would wait for each.
 
 use branches::prefetch_read_data;

@@ -1,11 +1,11 @@
-//! Messages between seats, and the encoding in which fragments are held.
+//! Messages between workers, and the encoding in which fragments are held.
 //!
 //! Between machines a byte costs more CPU than the arithmetic that saves it, so what is sent for each span is written
 //! by hand, mostly as small differences. Whatever is rare is postcard. [`envelope`] says how all this may change.
 
+mod dictionary;
 pub(crate) mod envelope;
-mod glossary;
-pub(crate) mod letters;
+pub(crate) mod messages;
 mod pen;
 mod piece;
 mod span;
@@ -16,13 +16,13 @@ use reqpath_records::DecodeError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::glossary::{Encoder, Entry, Glossaries, Glossary};
-pub(crate) use self::letters::RawStub;
+pub(crate) use self::dictionary::{Dictionaries, Dictionary, Encoder, Entry};
+pub(crate) use self::messages::RawStub;
 use self::pen::{Eye, Pen};
 pub(crate) use self::pen::{ROOM, Sheet, Text};
 pub(crate) use self::piece::{Piece, PieceParts, partners_in, read_delivery};
 pub(crate) use self::span::{Core, Written, read_spans};
-use crate::mail::{Beyond, Home, PARTNER};
+use crate::inbox::{Beyond, Home, PARTNER};
 
 const SERIAL_BYTES: u8 = 4;
 

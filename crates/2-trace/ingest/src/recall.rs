@@ -1,4 +1,4 @@
-//! Fetches what a host's owner needs to tell whether old batches are repeats, so that it is in their pack.
+//! Fetches what a host's owner needs to tell whether old batches are repeats, so that it is in their log object.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use reqpath_records::{EncodedBatch, Name, SECOND_NS, Shipment, StreamId};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-/// Half of what a book remembers.
+/// Half of what a host state remembers.
 const REMEMBERED_NS: i64 = 60 * SECOND_NS;
 /// Longer than the owner waits for the others, and shorter than an agent waits for this node.
 const ANSWER_LIMIT: Duration = Duration::from_millis(900);
@@ -42,7 +42,7 @@ impl Recaller {
             return None;
         }
         let [owner, own] = catalog.read(|state| {
-            let owner = state.roster.worker(state.groups.of_host(host).owner).map(|it| it.address.clone());
+            let owner = state.roster.worker(state.host_partitions.of_host(host).owner).map(|it| it.address.clone());
             [owner, state.roster.nodes().get(&catalog.id()).map(|it| it.address.clone())]
         });
         let is_suspect = batches.iter().all(|it| is_old(&it))

@@ -5,7 +5,7 @@
 
 use reqpath_records::{Call, Fragment, Parentless, SECOND_NS, Span};
 
-use crate::Robbed;
+use crate::MayLackCalls;
 use crate::window::clamp_time;
 
 /// By this long after its answer, a request that acted on it has mostly left.
@@ -26,7 +26,7 @@ impl Orphans {
         fragments: &[Fragment],
         watermark_ns: i64,
         reach_ns: impl FnOnce() -> i64,
-        robbed: &mut Robbed,
+        may_lack_calls: &mut MayLackCalls,
     ) {
         for fragment in fragments {
             if let Fragment::Lone { call, why: Parentless::NotRecorded } = fragment {
@@ -42,7 +42,7 @@ impl Orphans {
             if let Fragment::Request { request, calls, .. } = fragment
                 && self.explain_an_output(request, calls, reach_ns)
             {
-                robbed.note(request);
+                may_lack_calls.note(request);
             }
         }
         self.calls_ns.retain(|&(end_ns, _)| end_ns.abs_diff(watermark_ns) < KEPT_NS as u64);

@@ -51,7 +51,7 @@ pub struct Passes {
 impl Passes {
     pub fn run(&mut self, Decided { finished, open, window, first, horizon, model }: Decided) {
         let (spans, now_ns) = ([finished, open], horizon.watermark_ns);
-        let Window { fragments, tally, robbed, .. } = window;
+        let Window { fragments, tally, may_lack_calls, .. } = window;
 
         // 1. Calls that timing cannot place get their parents: by a message's content, or by their lag after a response.
         self.queues.free_polls(finished, fragments, first);
@@ -68,7 +68,7 @@ impl Passes {
         self.abandoned.follow(finished, decided);
         self.blind.follow(spans, decided, now_ns);
         self.early_starts.follow(spans, decided, now_ns);
-        self.orphans.follow(decided, now_ns, || model.shapes.reaction.quantile_ns(0.99) as i64, robbed);
+        self.orphans.follow(decided, now_ns, || model.shapes.reaction.quantile_ns(0.99) as i64, may_lack_calls);
         // Polls follow their messages' ends just as late calls would, so step 1 may have linked some again.
         self.queues.free_polls(finished, fragments, first);
 

@@ -39,20 +39,20 @@ pub struct Spacing {
     miss_ns: Share,
     repeats: Share,
     /// The intervals, each weighted by its length.
-    lull_ns: Share,
+    idle_period_ns: Share,
     /// Their number, fading alike.
     intervals: f32,
 }
 
 impl Spacing {
     pub fn is_random(&self) -> bool {
-        self.lull_ns.part * self.intervals > RANDOM_SPREAD_MIN * self.lull_ns.all.powi(2)
+        self.idle_period_ns.part * self.intervals > RANDOM_SPREAD_MIN * self.idle_period_ns.all.powi(2)
             && self.repeats.leaning_on(0.0, 1.0) < 0.5
     }
 
     /// The mean interval, if they come far more evenly than at random.
     pub fn period_ns(&self) -> Option<f32> {
-        (self.intervals > 1.5 && !self.is_random()).then(|| self.lull_ns.all / self.intervals)
+        (self.intervals > 1.5 && !self.is_random()).then(|| self.idle_period_ns.all / self.intervals)
     }
 
     pub fn note(&mut self, at_ns: i64) -> Beat {
@@ -77,10 +77,10 @@ impl Spacing {
         self.repeats.add_fading(miss_ns.is_some().into(), repeated_ns.is_some().into(), MEMORY_REPEATS);
         let may_be_timed =
             miss_ns.is_none() || repeated_ns.is_some() && self.repeats.leaning_on(1.0, 1.0) > TIMED_SHARE_MIN;
-        let is_in_burst = interval_ns < BURST_SHARE * self.lull_ns.leaning_on(0.0, 1.0);
-        self.lull_ns.fade(1.0 - 1.0 / MEMORY_INTERVALS);
+        let is_in_burst = interval_ns < BURST_SHARE * self.idle_period_ns.leaning_on(0.0, 1.0);
+        self.idle_period_ns.fade(1.0 - 1.0 / MEMORY_INTERVALS);
         self.intervals += 1.0 - self.intervals / MEMORY_INTERVALS;
-        self.lull_ns.add(interval_ns.max(0.0), interval_ns * interval_ns);
+        self.idle_period_ns.add(interval_ns.max(0.0), interval_ns * interval_ns);
         Beat { is_irregular: repeated_ns.is_none(), is_in_burst, jitter_ns: may_be_timed.then_some(jitter_ns), mean_ns }
     }
 }

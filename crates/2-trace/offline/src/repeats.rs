@@ -29,10 +29,10 @@ impl Unsorted {
                 && self.0.get(&request.instance).is_some_and(|all| all.iter().any(|period| period.overlaps(request)))
             {
                 confidence.cap(DoubtCause::MissingRecords, 0.0);
-                linked.robbed.push(request.id);
+                linked.may_lack_calls.push(request.id);
             }
         }
-        linked.robbed.sort_unstable();
+        linked.may_lack_calls.sort_unstable();
         linked
     }
 }

@@ -1,8 +1,8 @@
 //! The fingerprints of the batches that this node has taken as an owner, on its own disk and on one other node's.
 //!
 //! A snapshot can be weeks old, which is more than a checkpoint can remember. These files are never
-//! synced: without both, their batches are merely counted as unverified. The books never read them, as they must be a function
-//! of the feed. The node that takes a shipment asks for them, and puts them in its pack.
+//! synced: without both, their batches are merely counted as unverified. The host states never read them, as they must
+//! be a function of the ingest log. The node that takes a shipment asks for them, and puts them in its log object.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,13 +13,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use reqpath_catalog::{Fingerprints, Group, Recall};
+use reqpath_catalog::{Fingerprints, HostPartition, Recall};
 use reqpath_platform::{Disk, Handler, Service, tagged};
 use reqpath_records::{Name, SECOND_NS, StreamId};
 
 use crate::Context;
-use crate::books::FORGOTTEN_AFTER_NS;
-use crate::lane::CurrentStay;
+use crate::host_states::FORGOTTEN_AFTER_NS;
+use crate::pipeline::CurrentLease;
 
 const FOLDER: &str = "fingerprints";
 /// Half of what a checkpoint remembers, so that the next owner files what a crash left unfiled.
@@ -113,17 +113,18 @@ async fn prune(disk: &dyn Disk, bytes_max: u64, now_ns: i64) -> io::Result<()> {
     Ok(())
 }
 
-pub(crate) async fn run(context: Arc<Context>, stay: CurrentStay) {
+pub(crate) async fn run(context: Arc<Context>, lease: CurrentLease) {
     // The network outlives the tasks, and must not keep the node's work alive.
-    let shared = Arc::new((context.clone(), stay.clone()));
+    let shared = Arc::new((context.clone(), lease.clone()));
     let recaller = Recaller { shared: Arc::downgrade(&shared), copies: Default::default() };
     context.platform.network.serve(Service::Fingerprints, Arc::new(recaller));
     let (disk, mut filing) = (&*context.platform.disk, Filing::default());
     loop {
         for _ in 0..FILINGS_PER_PRUNING {
             tokio::time::sleep(FILING_PAUSE).await;
-            let Some(main) = stay.main_lane() else { continue };
-            let unfiled = Vec::from_iter(main.books.lock().hosts.values_mut().flat_map(|it| it.account.take_unfiled()));
+            let Some(main) = lease.backlog_pipeline() else { continue };
+            let unfiled =
+                Vec::from_iter(main.host_states.lock().hosts.values_mut().flat_map(|it| it.account.take_unfiled()));
             join(filing.add(disk, unfiled.clone(), context.catalog.now_ns()), send_copies(&context, unfiled)).await;
         }
         let bytes_max = disk.space().await.map_or(BYTES_MAX, |(_, total)| BYTES_MAX.min(total / DISK_PARTS));
@@ -150,17 +151,17 @@ async fn send_copies(context: &Context, prints: Vec<Fingerprints>) {
 }
 
 struct Recaller {
-    shared: Weak<(Arc<Context>, CurrentStay)>,
+    shared: Weak<(Arc<Context>, CurrentLease)>,
     copies: tokio::sync::Mutex<Filing>,
 }
 
 #[async_trait]
 impl Handler for Recaller {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
-        let (context, stay) = &*self.shared.upgrade().ok_or("it is stopping")?;
+        let (context, lease) = &*self.shared.upgrade().ok_or("it is stopping")?;
         let found = match tagged::decode(&request).map_err(|cause| cause.to_string())? {
             Recall::OfStream { host, stream, numbers, is_suspect } => {
-                gather(context, stay, host, stream, numbers, is_suspect).await
+                gather(context, lease, host, stream, numbers, is_suspect).await
             }
             Recall::Filed { branches, numbers } => {
                 find(&*context.platform.disk, &branches, numbers).await.map_err(|cause| cause.to_string())?
@@ -176,19 +177,19 @@ impl Handler for Recaller {
 
 async fn gather(
     context: &Context,
-    stay: &CurrentStay,
+    lease: &CurrentLease,
     host: Name,
     stream: StreamId,
     numbers: Range<u64>,
     is_suspect: bool,
 ) -> Vec<Fingerprints> {
-    let own = stay.main_lane().and_then(|main| {
-        let books = main.books.lock();
-        if !books.groups.contains_key(&Group::of(host)) {
-            // Only the book knows of branches.
+    let own = lease.backlog_pipeline().and_then(|main| {
+        let host_states = main.host_states.lock();
+        if !host_states.host_partitions.contains_key(&HostPartition::of(host)) {
+            // Only the host state knows of branches.
             return is_suspect.then(|| (Vec::new(), vec![stream]));
         }
-        let account = &books.hosts.get(&host)?.account;
+        let account = &host_states.hosts.get(&host)?.account;
         let branches = Some(account.forgetful(stream, &numbers)).filter(|branches| !branches.is_empty())?;
         Some((account.unfiled(&branches, &numbers), branches))
     });

@@ -26,17 +26,17 @@ pub(crate) struct Context {
     pub blobs: Blobs,
     pub codec: &'static dyn SegmentCodec,
     pub node: NodeId,
-    /// Drawn again to give up a seat.
+    /// Drawn again to give up a worker.
     pub incarnation: AtomicU64,
     pub exchange: Arc<Exchange>,
-    /// What it has learned of the fleet outlasts a stay.
+    /// What it has learned of the fleet outlasts a lease.
     pub assembler: SharedAssembler,
     pub library: SharedLibrary,
     pub busy: Busy,
-    /// Traces that were just committed become visible with the next pulse.
-    pub pulse_now: Notify,
+    /// Traces that were just committed become visible with the next heartbeat.
+    pub send_heartbeat_now: Notify,
     pub relinked_spans: AtomicU64,
-    pub resent_letters: AtomicU64,
+    pub resent_messages: AtomicU64,
     pub served: Mutex<ServedByService>,
     pub possibly_uncounted: AtomicU64,
 }

@@ -1,4 +1,4 @@
-//! Which trees an express lane commits, and what it tells the main lane of them.
+//! Which trees a live pipeline commits, and what it tells the backlog pipeline of them.
 
 use std::ops::Range;
 
@@ -6,13 +6,13 @@ use reqpath_assemble::Origin;
 use reqpath_records::{SECOND_NS, Span, Trace};
 use reqpath_segments::{SpanRow, SpanTable};
 
-use crate::lane::{Input, Lane};
 use crate::linking::LOOKAHEAD_NS;
+use crate::pipeline::{Input, Pipeline};
 
-/// The main lane must find a sealed span's end within its lookahead, or it would take the span for open.
+/// The backlog pipeline must find a sealed span's end within its lookahead, or it would take the span for open.
 const SPAN_NS_MAX: i64 = LOOKAHEAD_NS - 5 * SECOND_NS;
 
-/// Takes out the trees that the main lane may yet make whole, and returns their traces.
+/// Takes out the trees that the backlog pipeline may yet make whole, and returns their traces.
 pub(crate) fn defer_unfinished(
     traces: &mut Vec<Trace>,
     origins: &mut Vec<Origin>,
@@ -31,9 +31,10 @@ pub(crate) fn defer_unfinished(
     traces.extract_if(.., |_| of_traces.next() == Some(&false)).collect()
 }
 
-/// Tells the main lane of the spans whose other sides may yet come to it, which it must not take for lost. The traces must
-/// be committed: it links again those that a slice's end fences off, and would take each side's partner for sealed.
-pub(crate) fn tell_loose_ends<'a>(main: &Lane, tables: impl Iterator<Item = &'a SpanTable>) {
+/// Tells the backlog pipeline of the spans whose other sides may yet come to it, which it must not take for lost. The
+/// traces must be committed: it links again those that a live window's end fences off, and would take each side's
+/// partner for sealed.
+pub(crate) fn tell_loose_ends<'a>(main: &Pipeline, tables: impl Iterator<Item = &'a SpanTable>) {
     let sealed_calls = Vec::from_iter(tables.flat_map(loose_ends));
     if !sealed_calls.is_empty() {
         main.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
@@ -70,7 +71,7 @@ mod tests {
     use crate::link_stage::tests::call;
 
     #[test]
-    fn the_main_lane_is_told_of_a_given_up_call_in_a_complete_trace() {
+    fn the_backlog_pipeline_is_told_of_a_given_up_call_in_a_complete_trace() {
         let place = |span @ Span { start_ns, end_ns, .. }| PlacedSpan {
             span,
             parent: None,

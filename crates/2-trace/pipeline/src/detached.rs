@@ -1,6 +1,6 @@
-//! A call that outlives or follows its request is a trace of its own, so the two can fall to different lanes or owners.
-//! A matcher cannot find a request that is sealed, so what was found of such calls goes with the host's book. The owner's
-//! next receipt has it too, for whoever takes over before the next checkpoint.
+//! A call that outlives or follows its request is a trace of its own, so the two can fall to different pipelines or
+//! owners. A matcher cannot find a request that is sealed, so what was found of such calls goes with the host's state.
+//! The owner's next receipt has it too, for whoever takes over before the next checkpoint.
 
 use reqpath_link::{HostLinker, LateClass};
 use reqpath_records::{Call, Fragment, Inference, Instance, Name, Parentless, REQUEST_NS_MAX, Span, SpanId};
@@ -44,7 +44,7 @@ struct Cause {
     start_ns: i64,
     /// `None` while the call is open.
     ordinal: Option<u64>,
-    /// The main lane's matcher has found it, and may yet think again.
+    /// The backlog pipeline's matcher has found it, and may yet think again.
     #[serde(skip)]
     is_own: bool,
 }
@@ -69,7 +69,7 @@ impl Detached {
         self.classes.is_empty() && self.late_classes.is_empty()
     }
 
-    /// For the seat's next receipt.
+    /// For the worker's next receipt.
     pub fn take_news(&mut self) -> Vec<Finding> {
         std::mem::take(&mut self.news)
     }
@@ -82,16 +82,16 @@ impl Detached {
         }
     }
 
-    /// For the same host in an express lane.
-    pub fn for_express(&self) -> Self {
+    /// For the same host in a live pipeline.
+    pub fn for_live(&self) -> Self {
         Detached { late_classes: self.late_classes.clone(), ..Detached::default() }
     }
 
-    /// Takes the causes that an express lane has found.
-    pub fn take_causes(&mut self, express: &mut Detached) {
-        self.news.extend(express.news.drain(..).filter(|it| it.cause.differs_from(self.causes.get(&it.call))));
-        self.causes.extend(express.causes.drain());
-        self.classes.extend(express.classes.drain());
+    /// Takes the causes that a live pipeline has found.
+    pub fn take_causes(&mut self, live_pipeline: &mut Detached) {
+        self.news.extend(live_pipeline.news.drain(..).filter(|it| it.cause.differs_from(self.causes.get(&it.call))));
+        self.causes.extend(live_pipeline.causes.drain());
+        self.classes.extend(live_pipeline.classes.drain());
     }
 
     /// For all that a matcher has found by the end of a step. An earlier finding stays, since its matcher saw the request.
@@ -111,7 +111,7 @@ impl Detached {
         }
     }
 
-    /// Gives calls the causes that were found elsewhere, wherever this lane's matcher has put them.
+    /// Gives calls the causes that were found elsewhere, wherever this pipeline's matcher has put them.
     pub(crate) fn restore(&mut self, fragments: &mut Vec<Fragment>) {
         if self.causes.values().all(|cause| cause.is_own) {
             return;

@@ -39,7 +39,7 @@ async fn fetch_run(context: &Context, pieces: &[Piece], run: &[usize]) -> Vec<(u
     let (blob, start) = (pieces[run[0]].0, pieces[run[0]].1.start);
     let end = run.iter().map(|&index| pieces[index].1.end).fold(start, u32::max);
     let read = context.blobs.read(blob, start.into()..end.into()).await;
-    let is_written_off = read.is_err() && context.catalog.read(|state| state.feed.is_written_off(blob));
+    let is_written_off = read.is_err() && context.catalog.read(|state| state.ingest_log.is_written_off(blob));
     let cut = |range: &Range<u32>| match &read {
         Ok(bytes) => Ok(Some(bytes.slice((range.start - start) as usize..(range.end - start) as usize))),
         Err(_) if is_written_off => Ok(None),

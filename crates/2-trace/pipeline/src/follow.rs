@@ -1,4 +1,4 @@
-//! Keeps a seat's books level with the catalog: its view, the groups that it owns, and the feed.
+//! Keeps a worker's host states level with the catalog: its view, the host partitions that it owns, and the ingest log.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -6,66 +6,66 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use futures::FutureExt;
-use reqpath_catalog::{FeedEntry, FeedItem, Group, Holding, Moment, Slice, Worker};
-use reqpath_records::{SECOND_NS, Seat, Seats, View};
+use reqpath_catalog::{Holding, HostPartition, IngestLogEntry, IngestLogItem, LiveWindow, Moment, Worker};
+use reqpath_records::{SECOND_NS, View, WorkerId, WorkerIds};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::books::{Loading, load, read_packs, read_receipts, resumes};
-use crate::express::Express;
 use crate::fetch::fetch_all;
-use crate::lane::{Input, Lane, Stay};
-use crate::linking::Books;
+use crate::host_states::{Loading, load, read_log_objects, read_receipts, resumes};
+use crate::linking::HostStates;
+use crate::live_pipeline::LivePipeline;
+use crate::pipeline::{Input, Lease, Pipeline};
 
 /// The catalog changes hundreds of times a second in a large cluster.
 const TURN_INTERVAL_MIN: Duration = Duration::from_millis(10);
 const TURN_INTERVAL_MAX: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// A receipt's writer sends each seat its section. One that has not come by then is read from the blob: it was written
-/// before this seat was given, or the links are so full that a second way hardly adds to them.
+/// A receipt's writer sends each worker its section. One that has not come by then is read from the blob: it was
+/// written before this worker was given, or the links are so full that a second way hardly adds to them.
 const SECTION_WAIT_NS: i64 = 8 * SECOND_NS;
 const RESIGN_AFTER: Duration = Duration::from_secs(20);
 
-/// A view, its workers, and the position in the feed at which it began.
-type NewView = (Arc<View>, Vec<(Seat, Worker)>, u64);
+/// A view, its workers, and the position in the ingest log at which it began.
+type NewView = (Arc<View>, Vec<(WorkerId, Worker)>, u64);
 
 /// What one turn needs of the catalog, all from one moment.
 struct Reading {
     view: Option<NewView>,
     /// If they may have changed.
-    owned: Option<Vec<(Group, Holding)>>,
+    owned: Option<Vec<(HostPartition, Holding)>>,
     /// From the first receipt that is unread.
-    entries: Vec<Arc<FeedEntry>>,
+    entries: Vec<Arc<IngestLogEntry>>,
     end: u64,
     now: Moment,
     linked_ns: i64,
-    slice: Option<Slice>,
-    /// That of a slice whose lane has not been started.
-    express_view: Option<NewView>,
-    /// The least that those seats have linked which are to hand groups to this one.
+    live_window: Option<LiveWindow>,
+    /// That of a live window whose pipeline has not been started.
+    live_view: Option<NewView>,
+    /// The least that those workers have linked which are to hand host partitions to this one.
     givers_ns: Option<i64>,
-    /// Where in the feed this seat handed over groups that its books still have.
+    /// Where in the ingest log this worker handed over host partitions that its host states still have.
     handed_over_at: Option<u64>,
 }
 
 struct Follower {
-    stay: Arc<Stay>,
-    express: Option<Express>,
-    /// The catalog's count of changes to its groups, when the books last matched them.
+    lease: Arc<Lease>,
+    live_pipeline: Option<LivePipeline>,
+    /// The catalog's count of changes to its host partitions, when the host states last matched them.
     changes: u64,
-    givers: Seats,
-    adoptions: JoinSet<Vec<(Books, Vec<Seat>)>>,
-    adopted: Vec<(Books, Vec<Seat>)>,
+    givers: WorkerIds,
+    adoptions: JoinSet<Vec<(HostStates, Vec<WorkerId>)>>,
+    adopted: Vec<(HostStates, Vec<WorkerId>)>,
 }
 
-/// Ends when the seat is lost.
-pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
-    let mut applied = stay.main.context.catalog.applied();
+/// Ends when the worker is lost.
+pub(crate) async fn run(lease: Arc<Lease>) -> Result<()> {
+    let mut applied = lease.main.context.catalog.applied();
     let mut follower = Follower {
-        stay,
-        express: None,
+        lease,
+        live_pipeline: None,
         changes: u64::MAX,
-        givers: Seats::default(),
+        givers: WorkerIds::default(),
         adoptions: JoinSet::new(),
         adopted: Vec::new(),
     };
@@ -74,7 +74,7 @@ pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
         while let Some(Some(adopted)) = follower.adoptions.join_next().now_or_never() {
             follower.adopted.extend(adopted?);
         }
-        follower.express.as_mut().map_or(Ok(()), Express::check)?;
+        follower.live_pipeline.as_mut().map_or(Ok(()), LivePipeline::check)?;
         let Some((reading, changes)) = follower.read().transpose()? else { return Ok(()) };
         let outcome = follower.turn(reading, changes).await;
         let failing_for = outcome.is_err().then(|| failing_since.map(|since: Instant| since.elapsed()));
@@ -91,42 +91,49 @@ pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
     }
 }
 
-/// The seat's fragments cannot be told from those in traces. Its hosts' next owners look in the traces.
+/// The worker's fragments cannot be told from those in traces. Its hosts' next owners look in the traces.
 #[derive(Debug, thiserror::Error)]
 #[error("a receipt for its spans was written off")]
 struct ReceiptLost;
 
 impl Follower {
-    /// `None` once the seat is lost.
+    /// `None` once the worker is lost.
     fn read(&mut self) -> Option<Result<(Reading, u64)>> {
-        let Lane { context, seat, books, .. } = &*self.stay.main;
+        let Pipeline { context, worker_id, host_states, .. } = &*self.lease.main;
         let (known_view, position, leaving) = {
-            let books = books.lock();
-            (books.view, books.receipts_position, books.leaving.clone())
+            let host_states = host_states.lock();
+            (host_states.view, host_states.receipts_position, host_states.leaving.clone())
         };
         let from = self.adopted.iter().map(|(adopted, _)| adopted.receipts_position).fold(position, u64::min);
         context.catalog.read(|state| {
-            state.roster.seat_of(context.node, context.incarnation()).filter(|now| now == seat)?;
-            let (view, changes) = (state.roster.view(), state.groups.changes());
+            state.roster.worker_of(context.node, context.incarnation()).filter(|now| now == worker_id)?;
+            let (view, changes) = (state.roster.view(), state.host_partitions.changes());
             if changes != self.changes {
-                let inherited = state.groups.iter().filter(|(_, holding)| holding.heir == Some(*seat));
-                self.givers = inherited.map(|(_, holding)| holding.owner).filter(|owner| owner != seat).collect();
+                let inherited = state.host_partitions.iter().filter(|(_, holding)| holding.heir == Some(*worker_id));
+                self.givers = inherited.map(|(_, holding)| holding.owner).filter(|owner| owner != worker_id).collect();
             }
             let givers_ns = self.givers.iter().filter_map(|giver| Some(state.roster.standing(giver)?.linked_ns)).min();
-            let handed_over = leaving.iter().map(|&group| state.groups.get(group)).filter(|it| it.owner != *seat);
-            let workers = || state.roster.workers().map(|(seat, worker)| (seat, worker.clone())).collect();
-            let owned = state.groups.iter().filter(|(_, holding)| holding.owner == *seat);
-            let (slice, express) = (state.slice(), self.express.as_ref().and_then(|express| express.lane.slice));
-            let reading = state.feed.since(from).context("the feed has moved on").map(|entries| Reading {
+            let handed_over = leaving
+                .iter()
+                .map(|&host_partition| state.host_partitions.get(host_partition))
+                .filter(|it| it.owner != *worker_id);
+            let workers = || state.roster.workers().map(|(worker_id, worker)| (worker_id, worker.clone())).collect();
+            let owned = state.host_partitions.iter().filter(|(_, holding)| holding.owner == *worker_id);
+            let (live_window, live_pipeline) = (
+                state.live_window(),
+                self.live_pipeline.as_ref().and_then(|live_pipeline| live_pipeline.pipeline.live_window),
+            );
+            let reading = state.ingest_log.since(from).context("the ingest log has moved on").map(|entries| Reading {
                 view: (view.number != known_view).then(|| (view.clone(), workers(), state.roster.view_position())),
-                owned: (changes != self.changes).then(|| owned.map(|(group, it)| (group, it.clone())).collect()),
+                owned: (changes != self.changes)
+                    .then(|| owned.map(|(host_partition, it)| (host_partition, it.clone())).collect()),
                 entries,
-                end: state.feed.end(),
+                end: state.ingest_log.end(),
                 now: state.now(),
                 linked_ns: state.roster.linked_ns(),
-                slice,
-                express_view: (slice.is_some() && slice != express)
-                    .then(|| (view.clone(), workers(), state.feed.end())),
+                live_window,
+                live_view: (live_window.is_some() && live_window != live_pipeline)
+                    .then(|| (view.clone(), workers(), state.ingest_log.end())),
                 givers_ns,
                 handed_over_at: handed_over.map(|holding| holding.since_position).min(),
             });
@@ -136,114 +143,135 @@ impl Follower {
 
     /// Each part either finishes or changes nothing, so a failed turn is simply taken again.
     async fn turn(&mut self, reading: Reading, changes: u64) -> Result<()> {
-        let main = self.stay.main.clone();
+        let main = self.lease.main.clone();
         if let Some(position) = reading.handed_over_at {
             // The heirs count only the requests from there on.
-            self.read_packs_until(&reading, position).await?;
+            self.read_log_objects_until(&reading, position).await?;
         }
         if let Some(owned) = &reading.owned {
             self.match_groups(owned);
             self.changes = changes;
         }
         self.note_inheritance(&reading);
-        self.take_packs(&reading).await?;
+        self.take_log_objects(&reading).await?;
         if let Some((view, workers, position)) = &reading.view {
-            // Every seat repairs from the same receipts, so both sides of a call agree on whether it is sealed.
+            // Every worker repairs from the same receipts, so both sides of a call agree on whether it is sealed.
             self.take_receipts(&reading, *position).await?;
-            let mut books = main.books.lock();
-            (books.view, books.seats) = (view.number, view.seats);
+            let mut host_states = main.host_states.lock();
+            (host_states.view, host_states.workers) = (view.number, view.workers);
             main.tell_assembler(Input::View(view.clone(), workers.clone()));
-            tracing::info!(view = view.number, workers = workers.len(), hosts = books.hosts.len(), "new view");
+            tracing::info!(view = view.number, workers = workers.len(), hosts = host_states.hosts.len(), "new view");
             main.link_now.notify_one();
         }
-        let changes_lanes = reading.slice != self.express.as_ref().and_then(|express| express.lane.slice);
-        let needs_all = changes_lanes || !self.adopted.is_empty();
+        let changes_pipelines = reading.live_window
+            != self.live_pipeline.as_ref().and_then(|live_pipeline| live_pipeline.pipeline.live_window);
+        let needs_all = changes_pipelines || !self.adopted.is_empty();
         let receipts_end = if needs_all { reading.end } else { self.end_of_sections_at_hand(&reading) };
         self.take_receipts(&reading, receipts_end).await?;
         while let Some((adopted, readers)) = self.adopted.last_mut() {
             adopted.catch_up(&main.context, &reading.entries, readers).await?;
             self.adopt(reading.now);
         }
-        if changes_lanes {
-            self.change_lanes(reading).await;
+        if changes_pipelines {
+            self.change_pipelines(reading).await;
         }
         Ok(())
     }
 
     fn note_inheritance(&self, reading: &Reading) {
-        let mut books = self.stay.main.books.lock();
-        let is_loading = books.loading.values().any(|loading| !loading.is_stuck);
-        books.inherited_ns = reading.givers_ns.into_iter().chain(books.inherited_ns.filter(|_| is_loading)).min();
+        let mut host_states = self.lease.main.host_states.lock();
+        let is_loading = host_states.loading.values().any(|loading| !loading.is_stuck);
+        host_states.inherited_ns =
+            reading.givers_ns.into_iter().chain(host_states.inherited_ns.filter(|_| is_loading)).min();
     }
 
-    /// One slice follows another at once, so that the main lane takes none of the batches that they share.
-    async fn change_lanes(&mut self, reading: Reading) {
-        let main = &self.stay.main;
-        let next = match reading.slice.zip(reading.express_view) {
-            // The ways to the other seats are opened as the main assembler enters the view.
+    /// One live window follows another at once, so that the backlog pipeline takes none of the batches that they share.
+    async fn change_pipelines(&mut self, reading: Reading) {
+        let main = &self.lease.main;
+        let next = match reading.live_window.zip(reading.live_view) {
+            // The ways to the other workers are opened as the main assembler enters the view.
             Some((_, (view, ..))) if main.assembled.lock().view != view.number => return,
-            Some((slice, (view, peers, _))) => {
-                let assembler = main.with_assembler(move |it| it.fork(slice.from_ns)).await;
-                Some(Express::start(main, slice, self.express.as_ref(), assembler, view, peers))
+            Some((live_window, (view, peers, _))) => {
+                let assembler = main.with_assembler(move |it| it.fork(live_window.from_ns)).await;
+                Some(LivePipeline::start(main, live_window, self.live_pipeline.as_ref(), assembler, view, peers))
             }
             None => None,
         };
-        let books = &mut *main.books.lock();
-        *self.stay.express.lock() = next.as_ref().map(|express| express.lane.clone());
-        if let Some(ended) = std::mem::replace(&mut self.express, next) {
-            main.context.exchange.close_channel(ended.lane.channel());
-            self.express.iter().for_each(|next| next.succeed(&ended, books));
-            ended.give_back(books);
+        let host_states = &mut *main.host_states.lock();
+        *self.lease.live_pipeline.lock() = next.as_ref().map(|live_pipeline| live_pipeline.pipeline.clone());
+        if let Some(ended) = std::mem::replace(&mut self.live_pipeline, next) {
+            main.context.exchange.close_channel(ended.pipeline.channel());
+            self.live_pipeline.iter().for_each(|next| next.succeed(&ended, host_states));
+            ended.give_back(host_states);
         }
-        self.express.iter_mut().for_each(|express| express.borrow(books, reading.now));
-        tracing::debug!(slice = ?reading.slice, "the express lane has changed");
+        self.live_pipeline.iter_mut().for_each(|live_pipeline| live_pipeline.borrow(host_states, reading.now));
+        tracing::debug!(live_window = ?reading.live_window, "the live pipeline has changed");
         main.link_now.notify_one();
     }
 
-    fn match_groups(&mut self, owned: &[(Group, Holding)]) {
-        let mut books = self.stay.main.books.lock();
-        let holding = |group| owned.binary_search_by_key(&group, |&(group, _)| group).ok().map(|at| &owned[at].1);
-        books.keep_only(|group, tenure| holding(group).is_some_and(|holding| holding.tenure == tenure));
-        books.leaving = owned.iter().filter(|(_, holding)| holding.heir.is_some()).map(|&(group, _)| group).collect();
-        let is_new = |(group, _): &&(Group, _)| !books.groups.contains_key(group) && !books.loading.contains_key(group);
-        for (_, groups) in resumes(owned.iter().filter(is_new).map(|(group, holding)| (*group, holding))) {
-            books
-                .loading
-                .extend(groups.iter().map(|&(group, tenure)| (group, Loading { tenure, ..Loading::default() })));
-            self.adoptions.spawn(reqpath_platform::owned(load_patiently(self.stay.main.clone(), groups)));
+    fn match_groups(&mut self, owned: &[(HostPartition, Holding)]) {
+        let mut host_states = self.lease.main.host_states.lock();
+        let holding = |host_partition| {
+            owned
+                .binary_search_by_key(&host_partition, |&(host_partition, _)| host_partition)
+                .ok()
+                .map(|at| &owned[at].1)
+        };
+        host_states.keep_only(|host_partition, tenure| {
+            holding(host_partition).is_some_and(|holding| holding.tenure == tenure)
+        });
+        host_states.leaving = owned
+            .iter()
+            .filter(|(_, holding)| holding.heir.is_some())
+            .map(|&(host_partition, _)| host_partition)
+            .collect();
+        let is_new = |(host_partition, _): &&(HostPartition, _)| {
+            !host_states.host_partitions.contains_key(host_partition)
+                && !host_states.loading.contains_key(host_partition)
+        };
+        for (_, host_partitions) in
+            resumes(owned.iter().filter(is_new).map(|(host_partition, holding)| (*host_partition, holding)))
+        {
+            host_states.loading.extend(
+                host_partitions
+                    .iter()
+                    .map(|&(host_partition, tenure)| (host_partition, Loading { tenure, ..Loading::default() })),
+            );
+            self.adoptions.spawn(reqpath_platform::owned(load_patiently(self.lease.main.clone(), host_partitions)));
         }
-        self.stay.main.link_now.notify_one();
+        self.lease.main.link_now.notify_one();
     }
 
     /// Returns whether there were any.
-    async fn read_packs_until(&self, reading: &Reading, end: u64) -> Result<bool> {
-        let Lane { context, seat, books, .. } = &*self.stay.main;
-        let unread = between(&reading.entries, books.lock().packs_position, end);
-        let packs = read_packs(context, unread, &[*seat]).await?;
-        let (has_news, horizon_ns) = (!packs.is_empty(), self.stay.main.flow.lock().horizon_ns.max(reading.linked_ns));
-        let books = &mut *books.lock();
-        books.take_packs_with(context, packs, end.max(books.packs_position), horizon_ns);
-        context.served.lock().add(&std::mem::take(&mut books.served));
+    async fn read_log_objects_until(&self, reading: &Reading, end: u64) -> Result<bool> {
+        let Pipeline { context, worker_id, host_states, .. } = &*self.lease.main;
+        let unread = between(&reading.entries, host_states.lock().log_objects_position, end);
+        let log_objects = read_log_objects(context, unread, &[*worker_id]).await?;
+        let (has_news, horizon_ns) =
+            (!log_objects.is_empty(), self.lease.main.flow.lock().horizon_ns.max(reading.linked_ns));
+        let host_states = &mut *host_states.lock();
+        host_states.take_log_objects_with(context, log_objects, end.max(host_states.log_objects_position), horizon_ns);
+        context.served.lock().add(&std::mem::take(&mut host_states.served));
         Ok(has_news)
     }
 
-    async fn take_packs(&mut self, reading: &Reading) -> Result<()> {
-        let has_news = self.read_packs_until(reading, reading.end).await?;
-        let books = &mut *self.stay.main.books.lock();
-        self.stay.main.flow.lock().read_at = reading.now;
-        self.express.iter_mut().for_each(|express| express.borrow(books, reading.now));
+    async fn take_log_objects(&mut self, reading: &Reading) -> Result<()> {
+        let has_news = self.read_log_objects_until(reading, reading.end).await?;
+        let host_states = &mut *self.lease.main.host_states.lock();
+        self.lease.main.flow.lock().read_at = reading.now;
+        self.live_pipeline.iter_mut().for_each(|live_pipeline| live_pipeline.borrow(host_states, reading.now));
         if has_news {
-            self.stay.main.link_now.notify_one();
+            self.lease.main.link_now.notify_one();
         }
         Ok(())
     }
 
     fn end_of_sections_at_hand(&self, reading: &Reading) -> u64 {
-        let unread = between(&reading.entries, self.stay.main.books.lock().receipts_position, reading.end);
-        let is_awaited = |entry: &&Arc<FeedEntry>| match entry.item {
-            FeedItem::Receipt { blob, .. } => {
+        let unread = between(&reading.entries, self.lease.main.host_states.lock().receipts_position, reading.end);
+        let is_awaited = |entry: &&Arc<IngestLogEntry>| match entry.item {
+            IngestLogItem::Receipt { blob, .. } => {
                 reading.now.uptime_ns - entry.at.uptime_ns < SECTION_WAIT_NS
-                    && self.stay.main.context.exchange.section(blob).is_none()
+                    && self.lease.main.context.exchange.section(blob).is_none()
             }
             _ => false,
         };
@@ -251,78 +279,96 @@ impl Follower {
     }
 
     async fn take_receipts(&self, reading: &Reading, end: u64) -> Result<()> {
-        let Lane { context, seat, books, .. } = &*self.stay.main;
-        let start = books.lock().receipts_position;
+        let Pipeline { context, worker_id, host_states, .. } = &*self.lease.main;
+        let start = host_states.lock().receipts_position;
         let unread = between(&reading.entries, start, end);
-        let receipts = read_receipts(context, unread, &[*seat], |blob| context.exchange.section(blob)).await?;
+        let receipts = read_receipts(context, unread, &[*worker_id], |blob| context.exchange.section(blob)).await?;
         if receipts.iter().any(|receipt| receipt.content.is_none()) {
             return Err(ReceiptLost.into());
         }
-        books.lock().take_receipts(&receipts, end.max(start));
+        host_states.lock().take_receipts(&receipts, end.max(start));
         if !receipts.is_empty() {
             context.exchange.forget_sections(receipts.iter().filter_map(|receipt| Some(receipt.entry.item.head()?.0)));
             let sealed = receipts.into_iter().flat_map(|receipt| receipt.content).flat_map(|it| it.sealed).collect();
-            self.express.iter().for_each(|express| express.note_sealed(&sealed));
-            self.stay.main.tell_assembler(Input::Sealed(sealed));
+            self.live_pipeline.iter().for_each(|live_pipeline| live_pipeline.note_sealed(&sealed));
+            self.lease.main.tell_assembler(Input::Sealed(sealed));
         }
         Ok(())
     }
 
     fn adopt(&mut self, read_at: Moment) {
         let Some((mut adopted, readers)) = self.adopted.pop() else { return };
-        let context = &self.stay.main.context;
-        // Nobody knows how far a lost seat had counted.
-        if context.catalog.read(|state| readers.iter().any(|&seat| state.roster.seated().all(|it| it.0 != seat))) {
+        let context = &self.lease.main.context;
+        // Nobody knows how far a lost worker had counted.
+        if context
+            .catalog
+            .read(|state| readers.iter().any(|&worker_id| state.roster.working().all(|it| it.0 != worker_id)))
+        {
             context.possibly_uncounted.fetch_add(adopted.served_earlier, Relaxed);
         }
-        let mut books = self.stay.main.books.lock();
-        let groups = adopted.groups.len();
-        adopted.keep_only(|group, tenure| books.loading.get(&group).is_some_and(|loading| loading.tenure == tenure));
-        if adopted.groups.len() < groups {
+        let mut host_states = self.lease.main.host_states.lock();
+        let host_partitions = adopted.host_partitions.len();
+        adopted.keep_only(|host_partition, tenure| {
+            host_states.loading.get(&host_partition).is_some_and(|loading| loading.tenure == tenure)
+        });
+        if adopted.host_partitions.len() < host_partitions {
             // Some have moved on, and their next owners count their requests too.
             adopted.served = Default::default();
         }
-        let pending: u64 = adopted.hosts.values().map(|book| book.pending()).sum();
-        let lent = adopted.hosts.values().flat_map(|book| &book.loans).map(|loan| loan.ordinals.len() as u64);
-        self.stay.main.context.relinked_spans.fetch_add(pending.saturating_sub(lent.sum()), Relaxed);
+        let pending: u64 = adopted.hosts.values().map(|host_state| host_state.pending()).sum();
+        let lent =
+            adopted.hosts.values().flat_map(|host_state| &host_state.loans).map(|loan| loan.ordinals.len() as u64);
+        self.lease.main.context.relinked_spans.fetch_add(pending.saturating_sub(lent.sum()), Relaxed);
         tracing::debug!(hosts = adopted.hosts.len(), pending, "took over");
-        let horizon_ns = self.stay.main.flow.lock().horizon_ns;
-        adopted.hosts.values_mut().for_each(|book| book.take_over(horizon_ns));
-        books.adopt(adopted);
-        self.express.iter_mut().for_each(|express| express.borrow(&mut books, read_at));
-        self.stay.main.link_now.notify_one();
+        let horizon_ns = self.lease.main.flow.lock().horizon_ns;
+        adopted.hosts.values_mut().for_each(|host_state| host_state.take_over(horizon_ns));
+        host_states.adopt(adopted);
+        self.live_pipeline.iter_mut().for_each(|live_pipeline| live_pipeline.borrow(&mut host_states, read_at));
+        self.lease.main.link_now.notify_one();
     }
 }
 
-fn between(entries: &[Arc<FeedEntry>], start: u64, end: u64) -> &[Arc<FeedEntry>] {
+fn between(entries: &[Arc<IngestLogEntry>], start: u64, end: u64) -> &[Arc<IngestLogEntry>] {
     let index = |position| entries.partition_point(|entry| entry.position < position);
     &entries[index(start)..index(end.max(start))]
 }
 
-/// Gives the books of those groups that are still this seat's, each with the seats that the feed addresses them to.
-async fn load_patiently(main: Arc<Lane>, groups: Vec<(Group, u64)>) -> Vec<(Books, Vec<Seat>)> {
+/// Gives the host states of those host partitions that are still this worker's, each with the workers that the ingest
+/// log addresses them to.
+async fn load_patiently(
+    main: Arc<Pipeline>,
+    host_partitions: Vec<(HostPartition, u64)>,
+) -> Vec<(HostStates, Vec<WorkerId>)> {
     let (context, began) = (&main.context, Instant::now());
     loop {
         let resumes = context.catalog.read(|state| {
-            let kept = groups.iter().filter(|&&(group, tenure)| state.groups.get(group).tenure == tenure);
-            resumes(kept.map(|&(group, _)| (group, state.groups.get(group))))
+            let kept = host_partitions
+                .iter()
+                .filter(|&&(host_partition, tenure)| state.host_partitions.get(host_partition).tenure == tenure);
+            resumes(kept.map(|&(host_partition, _)| (host_partition, state.host_partitions.get(host_partition))))
         });
-        let loads = resumes.iter().map(async |(resume, groups)| {
-            let books: Books = load(context, resume, groups).await?;
-            for lore in fetch_all(context, books.lore.as_slice()).await?.into_iter().flatten() {
-                main.with_assembler(move |assembler| assembler.take_lore(&lore)).await;
+        let loads = resumes.iter().map(async |(resume, host_partitions)| {
+            let host_states: HostStates = load(context, resume, host_partitions).await?;
+            for assembler_checkpoint in
+                fetch_all(context, host_states.assembler_checkpoint.as_slice()).await?.into_iter().flatten()
+            {
+                main.with_assembler(move |assembler| assembler.take_assembler_checkpoint(&assembler_checkpoint)).await;
             }
-            anyhow::Ok((books, resume.readers.clone()))
+            anyhow::Ok((host_states, resume.readers.clone()))
         });
         match futures::future::try_join_all(loads).await {
             Ok(loaded) => return loaded,
             Err(cause) if began.elapsed() > main.stuck_after() / 2 => {
                 let is_overdue = began.elapsed() > main.stuck_after();
-                let mut books = main.books.lock();
-                for (group, _) in &groups {
-                    let Some(loading) = books.loading.get_mut(group).filter(|it| !it.is_stuck) else { continue };
+                let mut host_states = main.host_states.lock();
+                for (host_partition, _) in &host_partitions {
+                    let Some(loading) = host_states.loading.get_mut(host_partition).filter(|it| !it.is_stuck) else {
+                        continue;
+                    };
                     (loading.is_stuck, loading.is_failing) = (is_overdue && loading.is_failing, true);
-                    if loading.is_stuck && Some(group) == groups.first().map(|(group, _)| group) {
+                    if loading.is_stuck
+                        && Some(host_partition) == host_partitions.first().map(|(host_partition, _)| host_partition)
+                    {
                         tracing::warn!("some hosts cannot be taken over yet: {cause:#}");
                     }
                 }

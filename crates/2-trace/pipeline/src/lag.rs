@@ -4,14 +4,14 @@
 use reqpath_catalog::{Lag, State};
 use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, MILLISECOND_NS};
 
-use crate::books::{Book, Stored};
-use crate::lane::Lane;
+use crate::host_states::{HostState, Stored};
+use crate::pipeline::Pipeline;
 
 /// The horizon's age stands for the batches that were linked before it was this far past them: what is unsealed of those
 /// waits for its deadline or for a request that is still open. It is more than the 5 s by which sound agents may be late.
 const LINKED_LATE_NS: i64 = 6500 * MILLISECOND_NS;
 
-impl Book {
+impl HostState {
     /// From its oldest unsealed span until now, if that is overdue. In a backlog a tree can wait for a long request that
     /// ended well after it did, so a lag reaches back to here.
     pub fn overdue(&self, now_ns: i64) -> Option<CaptureGap> {
@@ -44,13 +44,13 @@ impl Book {
     }
 }
 
-impl Lane {
-    /// Adds the traces that wait for another seat or for their commit.
-    pub fn lag(&self, of_books: Lag, now_ns: i64) -> Lag {
+impl Pipeline {
+    /// Adds the traces that wait for another worker or for their commit.
+    pub fn lag(&self, of_host_states: Lag, now_ns: i64) -> Lag {
         let age_ns = now_ns - self.sealing.oldest_horizon_ns().unwrap_or_else(|| self.assembled.lock().slowest_ns);
         let is_fleet_cut_off = self.context.catalog.read(State::is_fleet_cut_off);
         let overdue_ns = self.assembled.lock().overdue_since_ns.map_or(0, |ns| now_ns.saturating_sub(ns));
-        let lag = of_books.max(Lag { backlog_ns: age_ns.max(overdue_ns), cluster_ns: age_ns });
+        let lag = of_host_states.max(Lag { backlog_ns: age_ns.max(overdue_ns), cluster_ns: age_ns });
         if is_fleet_cut_off { Lag { cluster_ns: 0, ..lag } } else { lag }
     }
 }

@@ -1,45 +1,46 @@
 //! One node's share of the work from stored batches to committed traces.
 //!
 //! ```text
-//! feed ─▶ books ─▶ linking ─▶ assemble stage ◀─exchange─▶ peers
-//!           │                      └─▶ seal stage ─▶ segments and a receipt ─▶ feed
+//! ingest log ─▶ host states ─▶ linking ─▶ assemble stage ◀─exchange─▶ peers
+//!           │                      └─▶ seal stage ─▶ segments and a receipt ─▶ ingest log
 //!           └─▶ checkpoint stage
 //! ```
 //!
-//! Fragments exist only in memory. Every span still ends in exactly one trace, for three reasons: one seat at a time
-//! links it; a trace is not committed once a seat that it draws on is lost; and whoever redoes a lost seat's work first
-//! reads every receipt up to that loss.
+//! Fragments exist only in memory. Every span still ends in exactly one trace, for three reasons: one worker at a time
+//! links it; a trace is not committed once a worker that it draws on is lost; and whoever redoes a lost worker's work
+//! first reads every receipt up to that loss.
 //!
-//! Imports run one way: the context, books, a host's linking, lanes, their stages, and the stay that starts those.
+//! Imports run one way: the context, host states, a host's linking, pipelines, their stages, and the lease that starts
+//! those.
 
 mod archive;
 mod assemble_stage;
-mod books;
 mod checkpoint_stage;
+mod clashing_agents;
 mod context;
 mod deferral;
 mod detached;
 mod exchange;
-mod express;
 mod fetch;
 mod follow;
+mod heartbeat;
+mod host_states;
 mod lag;
-mod lane;
+mod lease;
 mod library;
 mod link_stage;
 mod linking;
+mod live_pipeline;
 mod ordinals;
 mod pace;
 mod packed;
-mod pulse;
+mod pipeline;
 mod receipt;
 mod reports;
-mod roll;
 mod seal_queue;
 mod seal_stage;
 mod stages;
 mod status;
-mod stay;
 mod stopwatch;
 
 use std::sync::Arc;
@@ -57,17 +58,17 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::context::{Busy, Context};
-use crate::lane::CurrentStay;
 use crate::library::SharedLibrary;
+use crate::pipeline::CurrentLease;
 pub use crate::reports::Reports;
 pub use crate::status::Accounts;
 
-pub struct Pipeline {
+pub struct Pipelines {
     context: Arc<Context>,
-    stay: CurrentStay,
+    lease: CurrentLease,
 }
 
-impl Pipeline {
+impl Pipelines {
     /// Adds the stages to `tasks`. None of them ends, unless by a panic.
     pub fn start(
         platform: Platform,
@@ -85,9 +86,9 @@ impl Pipeline {
             assembler: Arc::new(Assembler::new(platform.machine.cores().div_ceil(2), node.0 as u16).into()),
             library: SharedLibrary::default(),
             busy: Busy::default(),
-            pulse_now: Notify::new(),
+            send_heartbeat_now: Notify::new(),
             relinked_spans: AtomicU64::default(),
-            resent_letters: AtomicU64::default(),
+            resent_messages: AtomicU64::default(),
             served: Mutex::default(),
             possibly_uncounted: AtomicU64::default(),
             platform,
@@ -96,12 +97,12 @@ impl Pipeline {
             codec,
         });
         context.platform.network.serve(Service::Assemble, context.exchange.clone());
-        let stay = CurrentStay::default();
-        tasks.spawn(owned(stay::run(context.clone(), stay.clone())));
-        tasks.spawn(owned(archive::run(context.clone(), stay.clone())));
-        tasks.spawn_on(owned(pulse::run(context.clone(), stay.clone(), address, url)), &urgent);
+        let lease = CurrentLease::default();
+        tasks.spawn(owned(lease::run(context.clone(), lease.clone())));
+        tasks.spawn(owned(archive::run(context.clone(), lease.clone())));
+        tasks.spawn_on(owned(heartbeat::run(context.clone(), lease.clone(), address, url)), &urgent);
         tasks.spawn_on(owned(context.catalog.clone().keep_control()), &urgent);
-        Pipeline { context, stay }
+        Pipelines { context, lease }
     }
 
     /// Whether the catalog knows this process, so that it works or could.
@@ -111,16 +112,16 @@ impl Pipeline {
 
     /// Spans waiting in the assembler, and in traces that wait for their commit.
     pub fn held_spans(&self) -> (u64, u64) {
-        let lanes = self.stay.get().into_iter().flat_map(|stay| stay.lanes());
-        lanes.fold((0, 0), |sums, lane| {
-            (sums.0 + lane.assembled.lock().held_spans, sums.1 + lane.sealing.spans() as u64)
+        let pipelines = self.lease.get().into_iter().flat_map(|lease| lease.pipelines());
+        pipelines.fold((0, 0), |sums, pipeline| {
+            (sums.0 + pipeline.assembled.lock().held_spans, sums.1 + pipeline.sealing.spans() as u64)
         })
     }
 
     /// Since the process began: the spans that it took over unsealed with their hosts, and the stubs and fragments
     /// that it sent again.
     pub fn redone(&self) -> [u64; 2] {
-        [&self.context.relinked_spans, &self.context.resent_letters].map(|count| count.load(Relaxed))
+        [&self.context.relinked_spans, &self.context.resent_messages].map(|count| count.load(Relaxed))
     }
 
     /// Since the process began, on the hosts that it owned when their batches were stored. Repeats are left out.
@@ -128,7 +129,7 @@ impl Pipeline {
         self.context.served.lock().clone()
     }
 
-    /// The requests that a lost seat had yet to save when this node took its hosts over. Any may be in no node's
+    /// The requests that a lost worker had yet to save when this node took its hosts over. Any may be in no node's
     /// [`served`](Self::served).
     pub fn possibly_uncounted(&self) -> u64 {
         self.context.possibly_uncounted.load(Relaxed)

@@ -1,6 +1,6 @@
 //! The record of which spans a commit of traces used up. Recovery links everything that no receipt covers.
 //!
-//! A receipt is a section for each seat that it concerns, and then a head that says where each is. A section is a
+//! A receipt is a section for each worker that it concerns, and then a head that says where each is. A section is a
 //! version byte, a list of hosts with the gaps between their ordinals, and any number of parts. A part is a tag and
 //! bytes, and a reader skips those that it does not know. The writer's own section has what its linkers have decided.
 
@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use reqpath_catalog::Groups;
-use reqpath_records::{Name, Seat};
+use reqpath_catalog::HostPartitions;
+use reqpath_records::{Name, WorkerId};
 use reqpath_segments::SpanTable;
 use reqpath_segments::packing::{Numbering, grouped};
 
@@ -28,9 +28,9 @@ const CAUSES: u8 = 1;
 
 type Hosts<'a> = (u8, Vec<(Name, &'a [u8])>);
 type Part<'a> = (u8, &'a [u8]);
-type Head = Vec<(Seat, Range<u32>)>;
+type Head = Vec<(WorkerId, Range<u32>)>;
 
-/// What a receipt tells some seats.
+/// What a receipt tells some workers.
 #[derive(Default)]
 pub(crate) struct Section {
     pub sealed: SealedOrdinals,
@@ -41,8 +41,8 @@ pub(crate) struct Receipt {
     pub spans: u64,
     /// Each host's first ordinal, then the steps to the following ones.
     hosts: Vec<(Name, Vec<u8>)>,
-    /// Each with the seat whose section it goes into, and its tag.
-    parts: Vec<(Seat, u8, Vec<u8>)>,
+    /// Each with the worker whose section it goes into, and its tag.
+    parts: Vec<(WorkerId, u8, Vec<u8>)>,
 }
 
 pub(crate) struct EncodedReceipt {
@@ -73,8 +73,8 @@ impl Receipt {
         Receipt { spans: pairs.len() as u64, hosts, parts: Vec::new() }
     }
 
-    /// Whoever takes over from a seat reads that seat's sections.
-    pub fn with_causes(mut self, owner: Seat, causes: &Causes) -> Self {
+    /// Whoever takes over from a worker reads that worker's sections.
+    pub fn with_causes(mut self, owner: WorkerId, causes: &Causes) -> Self {
         let encode = || (owner, CAUSES, postcard::to_stdvec(causes).expect("causes serialize"));
         self.parts.extend((!causes.is_empty()).then(encode));
         self
@@ -84,25 +84,28 @@ impl Receipt {
         self.hosts.is_empty() && self.parts.is_empty()
     }
 
-    /// Which hosts go into each seat's section: those that it owns, and those of which it still keeps fragments.
-    pub fn address(&self, groups: &Groups) -> BTreeMap<Seat, Vec<usize>> {
-        let mut by_seat = BTreeMap::from_iter(self.parts.iter().map(|&(seat, ..)| (seat, Vec::new())));
+    /// Which hosts go into each worker's section: those that it owns, and those of which it still keeps fragments.
+    pub fn address(&self, host_partitions: &HostPartitions) -> BTreeMap<WorkerId, Vec<usize>> {
+        let mut by_worker = BTreeMap::from_iter(self.parts.iter().map(|&(worker_id, ..)| (worker_id, Vec::new())));
         for (index, &(host, _)) in self.hosts.iter().enumerate() {
-            groups.of_host(host).keepers().for_each(|seat| by_seat.entry(seat).or_default().push(index));
+            host_partitions
+                .of_host(host)
+                .keepers()
+                .for_each(|worker_id| by_worker.entry(worker_id).or_default().push(index));
         }
-        by_seat
+        by_worker
     }
 
-    pub fn encode(&self, by_seat: BTreeMap<Seat, Vec<usize>>) -> EncodedReceipt {
+    pub fn encode(&self, by_worker: BTreeMap<WorkerId, Vec<usize>>) -> EncodedReceipt {
         let (mut bytes, mut sections) = (Vec::new(), Vec::new());
-        for (seat, indexes) in by_seat {
+        for (worker_id, indexes) in by_worker {
             let start = bytes.len() as u32;
             let hosts = indexes.into_iter().map(|index| (self.hosts[index].0, &self.hosts[index].1[..])).collect();
             bytes = postcard::to_extend::<Hosts, _>(&(VERSION, hosts), bytes).expect("a section serializes");
-            for (_, tag, part) in self.parts.iter().filter(|part| part.0 == seat) {
+            for (_, tag, part) in self.parts.iter().filter(|part| part.0 == worker_id) {
                 bytes = postcard::to_extend::<Part, _>(&(*tag, part), bytes).expect("a part serializes");
             }
-            sections.push((seat, start..bytes.len() as u32));
+            sections.push((worker_id, start..bytes.len() as u32));
         }
         let start = bytes.len() as u32;
         let bytes = postcard::to_extend(&sections, bytes).expect("a head serializes");
@@ -111,9 +114,9 @@ impl Receipt {
 }
 
 impl EncodedReceipt {
-    /// Empty if the receipt does not concern the seat.
-    pub fn section(&self, seat: Seat) -> Bytes {
-        let found = self.sections.iter().find(|(other, _)| *other == seat);
+    /// Empty if the receipt does not concern the worker.
+    pub fn section(&self, worker_id: WorkerId) -> Bytes {
+        let found = self.sections.iter().find(|(other, _)| *other == worker_id);
         found.map(|(_, range)| self.bytes.slice(range.start as usize..range.end as usize)).unwrap_or_default()
     }
 }
@@ -154,19 +157,19 @@ impl Section {
 pub(crate) mod tests {
     use super::*;
 
-    /// What the heirs of a seat read of a receipt with these causes.
+    /// What the heirs of a worker read of a receipt with these causes.
     pub fn through_receipt(causes: &Causes) -> Section {
-        let receipt = Receipt::of([]).with_causes(Seat(1), causes);
-        read_section(&receipt.encode(receipt.address(&Groups::default())).section(Seat(1))).unwrap()
+        let receipt = Receipt::of([]).with_causes(WorkerId(1), causes);
+        read_section(&receipt.encode(receipt.address(&HostPartitions::default())).section(WorkerId(1))).unwrap()
     }
 
     #[test]
     fn readers_skip_the_parts_that_they_do_not_know() {
-        let (host, seat) = (Name::new("host"), Seat::default());
+        let (host, worker_id) = (Name::new("host"), WorkerId::default());
         let hosts = vec![(host, postcard::to_stdvec(&[3u64, 2][..]).unwrap())];
-        let receipt = Receipt { spans: 2, hosts, parts: vec![(seat, u8::MAX, vec![7; 300])] };
-        let receipt = receipt.with_causes(seat, &vec![(host, Vec::new())]);
-        let section = receipt.encode(receipt.address(&Groups::default())).section(seat);
+        let receipt = Receipt { spans: 2, hosts, parts: vec![(worker_id, u8::MAX, vec![7; 300])] };
+        let receipt = receipt.with_causes(worker_id, &vec![(host, Vec::new())]);
+        let section = receipt.encode(receipt.address(&HostPartitions::default())).section(worker_id);
         let Section { sealed, causes } = read_section(&section).unwrap();
         assert_eq!((sealed, causes.len()), (vec![(host, vec![3, 5])], 1));
         // As the releases that knew of no parts read it.

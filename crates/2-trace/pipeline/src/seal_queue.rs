@@ -68,7 +68,7 @@ pub(crate) struct Lot {
     pub parts: Vec<Part>,
     /// How far their times have been moved back.
     pub ahead_ns: i64,
-    /// What this seat's linkers have found since its last lot.
+    /// What this worker's linkers have found since its last lot.
     pub causes: Causes,
 }
 

@@ -1,4 +1,4 @@
-//! Starts the stages that every lane has.
+//! Starts the stages that every pipeline has.
 
 use std::sync::Arc;
 
@@ -7,15 +7,15 @@ use reqpath_platform::owned;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::lane::{Input, Lane};
+use crate::pipeline::{Input, Pipeline};
 use crate::{assemble_stage, link_stage};
 
-/// Takes what [`Lane::new`] returned.
+/// Takes what [`Pipeline::new`] returned.
 pub(crate) fn start(
-    (lane, inputs): (Arc<Lane>, mpsc::UnboundedReceiver<Input>),
+    (pipeline, inputs): (Arc<Pipeline>, mpsc::UnboundedReceiver<Input>),
     stages: &mut JoinSet<Result<()>>,
-) -> Arc<Lane> {
-    stages.spawn(owned(link_stage::run(lane.clone())));
-    stages.spawn(owned(assemble_stage::run(lane.clone(), inputs)));
-    lane
+) -> Arc<Pipeline> {
+    stages.spawn(owned(link_stage::run(pipeline.clone())));
+    stages.spawn(owned(assemble_stage::run(pipeline.clone(), inputs)));
+    pipeline
 }

@@ -5,28 +5,30 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use reqpath_blobs::Registry;
-use reqpath_catalog::{DraftStatus, Group, HostAccount, Intake, Lag, Worker, add_intake};
+use reqpath_catalog::{DraftStatus, HostAccount, HostPartition, Intake, Lag, Worker, add_intake};
 use reqpath_records::status::{Ledger, Status, StorageStatus};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Pipeline;
-use crate::books::{load_accounts, resumes};
-use crate::linking::Books;
+use crate::Pipelines;
+use crate::host_states::{load_accounts, resumes};
+use crate::linking::HostStates;
 
-/// An owner that pulses is waited for this long, since working out its books here would only add to its trouble.
+/// An owner that heartbeats is waited for this long, since working out its host states here would only add to its
+/// trouble.
 const ANSWER_LIMIT: Duration = Duration::from_secs(4);
-/// Books that wait for a blob may wait for minutes, and the rest of the status is needed most meanwhile.
+/// Host states that wait for a blob may wait for minutes, and the rest of the status is needed most meanwhile.
 const BLOB_WAIT: Duration = Duration::from_secs(1);
 const WHOLE_WAIT: Duration = Duration::from_secs(2);
 const RECEIPTS_WAIT: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-/// Of some groups of hosts, as of at least a given position in the feed.
+/// Of some host partitions of hosts, as of at least a given position in the ingest log.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Accounts {
-    groups: Vec<Group>,
+    #[serde(rename = "groups")]
+    host_partitions: Vec<HostPartition>,
     hosts: Vec<HostAccount>,
     forgotten: Ledger,
     /// At least this many of their spans were pending at that position.
@@ -36,47 +38,48 @@ pub struct Accounts {
 }
 
 impl Accounts {
-    fn of(books: &Books, position: u64, now_ns: i64) -> Self {
+    fn of(host_states: &HostStates, position: u64, now_ns: i64) -> Self {
         let mut forgotten = Ledger::default();
-        books.groups.values().for_each(|kept| add_intake(&mut forgotten, &kept.forgotten));
-        let hosts = books.hosts.iter().map(|(&host, book)| HostAccount {
+        host_states.host_partitions.values().for_each(|kept| add_intake(&mut forgotten, &kept.forgotten));
+        let hosts = host_states.hosts.iter().map(|(&host, host_state)| HostAccount {
             host,
-            heard_ns: book.heard.time_ns,
-            watermark_ns: book.reported_ns().min(book.namesake_missed_since_ns().unwrap_or(i64::MAX)),
-            present_ns: book.present_ns(),
-            is_closed: book.account.has_stopped(),
-            retired: book.account.retired,
-            ledger: book.ledger(),
-            unproven: book.account.unproven(),
-            gaps: book.account.gaps(),
-            losses: book.loss_periods(),
-            capture_losses: book.capture_losses.periods().to_vec(),
-            long_requests: book.long_requests.0.iter().copied().chain(book.overdue(now_ns)).collect(),
-            held_calls: book.work.held_calls.at(now_ns),
+            heard_ns: host_state.heard.time_ns,
+            watermark_ns: host_state.reported_ns().min(host_state.clashing_agent_missed_since_ns().unwrap_or(i64::MAX)),
+            present_ns: host_state.present_ns(),
+            is_closed: host_state.account.has_stopped(),
+            retired: host_state.account.retired,
+            ledger: host_state.ledger(),
+            unproven: host_state.account.unproven(),
+            gaps: host_state.account.gaps(),
+            losses: host_state.loss_periods(),
+            capture_losses: host_state.capture_losses.periods().to_vec(),
+            long_requests: host_state.long_requests.0.iter().copied().chain(host_state.overdue(now_ns)).collect(),
+            held_calls: host_state.work.held_calls.at(now_ns),
         });
-        let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
-        // Books that lack receipts take sealed spans for pending.
-        let were_pending = if books.receipts_position >= position { pending + books.sealed_since(position) } else { 0 };
-        let lag = books.hosts.values().map(|book| book.lag(now_ns)).fold(Lag::default(), Lag::max);
-        let groups = books.groups.keys().copied().collect();
-        Accounts { groups, hosts: hosts.collect(), forgotten, were_pending, lag }
+        let pending: u64 = host_states.hosts.values().map(|host_state| host_state.pending()).sum();
+        // Host states that lack receipts take sealed spans for pending.
+        let were_pending =
+            if host_states.receipts_position >= position { pending + host_states.sealed_since(position) } else { 0 };
+        let lag = host_states.hosts.values().map(|host_state| host_state.lag(now_ns)).fold(Lag::default(), Lag::max);
+        let host_partitions = host_states.host_partitions.keys().copied().collect();
+        Accounts { host_partitions, hosts: hosts.collect(), forgotten, were_pending, lag }
     }
 }
 
-impl Pipeline {
-    /// Of the hosts that this node owns. Empty if it cannot read the feed up to `position` in good time.
+impl Pipelines {
+    /// Of the hosts that this node owns. Empty if it cannot read the ingest log up to `position` in good time.
     pub async fn accounts(&self, position: u64) -> Accounts {
-        let (Some(main), began) = (self.stay.main_lane(), Instant::now()) else { return Accounts::default() };
+        let (Some(main), began) = (self.lease.backlog_pipeline(), Instant::now()) else { return Accounts::default() };
         loop {
             let is_patient = began.elapsed() < BLOB_WAIT;
-            let is_done = |books: &Books| {
-                let is_loading = is_patient && books.loading.values().any(|loading| !loading.is_stuck);
-                let has_receipts = books.receipts_position >= position || began.elapsed() > RECEIPTS_WAIT;
-                books.packs_position >= position && has_receipts && !is_loading
+            let is_done = |host_states: &HostStates| {
+                let is_loading = is_patient && host_states.loading.values().any(|loading| !loading.is_stuck);
+                let has_receipts = host_states.receipts_position >= position || began.elapsed() > RECEIPTS_WAIT;
+                host_states.log_objects_position >= position && has_receipts && !is_loading
             };
-            if let Some(books) = Some(main.books.lock()).filter(|books| is_done(books)) {
+            if let Some(host_states) = Some(main.host_states.lock()).filter(|host_states| is_done(host_states)) {
                 let now_ns = self.context.catalog.now_ns();
-                let accounts = Accounts::of(&books, position, now_ns);
+                let accounts = Accounts::of(&host_states, position, now_ns);
                 return Accounts { lag: main.lag(accounts.lag, now_ns), ..accounts };
             }
             if began.elapsed() > ANSWER_LIMIT || !is_patient && self.has_blobs_out_of_reach() {
@@ -123,7 +126,7 @@ impl Pipeline {
         let context = &self.context;
         let ask_while_heard = async |worker: &Worker| {
             let falls_quiet = async {
-                while context.catalog.read(|state| state.is_pulsing(worker)) {
+                while context.catalog.read(|state| state.is_heartbeating(worker)) {
                     sleep(RETRY_AFTER).await;
                 }
             };
@@ -133,11 +136,11 @@ impl Pipeline {
                 answer = ask(worker.clone(), draft.position, ANSWER_LIMIT) => answer,
             }
         };
-        let (mut unknown, mut intake) = (BTreeSet::from_iter(Group::all()), Intake::default());
-        let mut add = |accounts: Accounts, unknown: &mut BTreeSet<Group>| {
-            // Two seats may both answer for a group that is being handed over.
-            if accounts.groups.iter().all(|group| unknown.contains(group)) {
-                accounts.groups.iter().for_each(|group| _ = unknown.remove(group));
+        let (mut unknown, mut intake) = (BTreeSet::from_iter(HostPartition::all()), Intake::default());
+        let mut add = |accounts: Accounts, unknown: &mut BTreeSet<HostPartition>| {
+            // Two workers may both answer for a host partition that is being handed over.
+            if accounts.host_partitions.iter().all(|host_partition| unknown.contains(host_partition)) {
+                accounts.host_partitions.iter().for_each(|host_partition| _ = unknown.remove(host_partition));
                 intake.hosts.extend(accounts.hosts);
                 intake.were_pending += accounts.were_pending;
                 intake.lag = intake.lag.max(accounts.lag);
@@ -149,14 +152,22 @@ impl Pipeline {
         let silent = silent.map(|(worker, _)| worker.node).collect();
         answers.into_iter().flatten().for_each(|accounts| add(accounts, &mut unknown));
         let resumes = context.catalog.read(|state| {
-            let is_away = |owner| state.roster.worker(owner).is_none_or(|worker| !state.is_pulsing(worker));
-            let owner_is_away = |&group: &Group| is_away(state.groups.get(group).owner);
-            resumes(unknown.iter().copied().filter(owner_is_away).map(|group| (group, state.groups.get(group))))
+            let is_away = |owner| state.roster.worker(owner).is_none_or(|worker| !state.is_heartbeating(worker));
+            let owner_is_away =
+                |&host_partition: &HostPartition| is_away(state.host_partitions.get(host_partition).owner);
+            resumes(
+                unknown
+                    .iter()
+                    .copied()
+                    .filter(owner_is_away)
+                    .map(|host_partition| (host_partition, state.host_partitions.get(host_partition))),
+            )
         });
-        let loads =
-            resumes.iter().map(|(resume, groups)| timeout(ANSWER_LIMIT, load_accounts(context, resume, groups)));
-        for books in join_all(loads).await.into_iter().flatten().flatten() {
-            add(Accounts::of(&books, draft.position, context.catalog.now_ns()), &mut unknown);
+        let loads = resumes
+            .iter()
+            .map(|(resume, host_partitions)| timeout(ANSWER_LIMIT, load_accounts(context, resume, host_partitions)));
+        for host_states in join_all(loads).await.into_iter().flatten().flatten() {
+            add(Accounts::of(&host_states, draft.position, context.catalog.now_ns()), &mut unknown);
         }
         Intake { unknown, silent, ..intake }
     }

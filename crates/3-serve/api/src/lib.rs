@@ -1,5 +1,6 @@
 //! What a node serves to people and tools: our own API under `/api/v1`, Jaeger's, Tempo's, `/metrics` and the web UI.
 
+mod alerting;
 mod assets;
 mod client;
 mod crowd;
@@ -9,13 +10,12 @@ mod isolation;
 mod jaeger;
 mod last_counts;
 mod metrics;
-mod oversight;
 mod pasted;
 mod problem;
-mod pulse;
 mod reads;
 mod service_metrics;
 mod sources;
+mod status_snapshot;
 mod tempo;
 pub mod text;
 mod time;
@@ -28,14 +28,14 @@ use reqpath_store::Traces;
 use tower_http::CompressionLevel;
 use tower_http::compression::CompressionLayer;
 
+pub use alerting::{Courier, Message, Past, Watch, oversee, oversee_on};
 pub use client::{Client, ClientError, Export};
 pub use hash_keys::HashKeys;
 pub use health::{Health, Measure, MeasureKind};
-pub use oversight::{Courier, Letter, Past, Watch, oversee, oversee_on};
 pub use problem::Problem;
-pub use pulse::StatusSummary;
 pub use reqpath_otlp::sdk::SdkSpans;
 pub use service_metrics::service_metrics;
+pub use status_snapshot::StatusSummary;
 pub use time::{Length, Moment, Period, wall_ns};
 
 use sources::Sources;

@@ -55,7 +55,7 @@ async fn scrape(State(sources): Shared) -> Result<Response, Problem> {
     let (status, instances, clocks) =
         tokio::join!(in_time(health.status()), in_time(health.instances()), in_time(health.clocks()));
     let mut page = Page(Registry::new_custom(Some("reqpath".into()), None).expect("the prefix is valid"));
-    // Hosts whose books are out of reach have no reports either, and have a series of their own.
+    // Hosts whose host states are out of reach have no reports either, and have a series of their own.
     let has_reports = instances.is_ok() && clocks.is_ok();
     let reached = status.as_ref().is_ok_and(|status| has_reports || !status.unaccounted_hosts.is_empty());
     page.one(Level, "cluster_reachable", "Whether this node could gather the cluster's figures", f64::from(reached));

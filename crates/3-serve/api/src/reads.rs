@@ -76,7 +76,7 @@ impl Reads {
 
     /// The Kubernetes Service that had this virtual address at the time.
     pub fn name_of(&self, address: IpAddr, at_ns: i64) -> Option<String> {
-        self.1.as_ref()?.read(|state| state.oversight.name_at(address, at_ns).map(String::from))
+        self.1.as_ref()?.read(|state| state.alerting.name_at(address, at_ns).map(String::from))
     }
 
     /// A Service stands in as the listener at its address, where no agent has shown a better one.

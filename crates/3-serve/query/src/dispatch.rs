@@ -90,7 +90,8 @@ impl Node {
         }
     }
 
-    /// Always the same node for a segment, whose cache and sieve then serve all. A writer has a copy unless it lost it.
+    /// Always the same node for a segment, whose cache and skip index then serve all. A writer has a copy unless it
+    /// lost it.
     pub(crate) fn reader_of(&self, segment: &Segment, peers: &[Peer]) -> Option<usize> {
         let writer = peers.binary_search_by_key(&segment.blob.writer, |peer| peer.id).ok();
         writer.filter(|&place| peers[place].up).or_else(|| {

@@ -161,7 +161,7 @@ impl Node {
                 && job.inputs.iter().any(|it| it.summary.coverage.start_ns.overlaps(slow.start_ns))
         };
         self.catalog
-            .read(|state| state.oversight.incidents.iter().map(|it| &it.slow).filter(concerns).cloned().collect())
+            .read(|state| state.alerting.incidents.iter().map(|it| &it.slow).filter(concerns).cloned().collect())
     }
 
     async fn rewrite(&self, traces: &ClusterTraces, job: &Job) -> Result<SegmentCommand, JobError> {

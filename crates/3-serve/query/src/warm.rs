@@ -1,4 +1,5 @@
-//! Keeps digests, locators, sieves and the list of names ready, so that the first question in an incident does not wait for them.
+//! Keeps digests, locators, skip indexes and the list of names ready, so that the first question in an incident does
+//! not wait for them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,7 +26,7 @@ const URGENT_NS: i64 = 16 * 60 * SECOND_NS;
 /// By then a deputy can copy the digests that it would otherwise make too.
 const DEPUTY_WAIT_NS: i64 = 8 * SECOND_NS;
 const COPY_LIMIT: Duration = Duration::from_secs(1);
-const OLDER_SIEVES_PER_TURN: usize = 40;
+const OLDER_SKIP_INDEXES_PER_TURN: usize = 40;
 const OLDER_LOCATORS_PER_TURN: usize = 2;
 const OLDER_DIGESTS_PER_TURN: usize = 1;
 
@@ -72,20 +73,20 @@ struct Warmer {
     now_ns: i64,
     saved: Saved,
     locators: Saved,
-    sieved: Done,
+    skip_indexed: Done,
     digested: Done,
     located: Done,
 }
 
 pub(crate) async fn run(node: Arc<Node>) {
-    let (disk, (peers, sieved, digested, located)) = (&*node.platform.disk, Default::default());
+    let (disk, (peers, skip_indexed, digested, located)) = (&*node.platform.disk, Default::default());
     let (saved, locators) = (Saved::list(disk, DIGESTS).await, Saved::list(disk, LOCATORS).await);
-    let mut warmer = Warmer { node: node.clone(), peers, now_ns: 0, saved, locators, sieved, digested, located };
+    let mut warmer = Warmer { node: node.clone(), peers, now_ns: 0, saved, locators, skip_indexed, digested, located };
     loop {
         sleep(INTERVAL).await;
         let (peers, now_ns) = (node.catalog.peers(), node.catalog.now_ns() - node.catalog.ahead_ns());
         if peers != warmer.peers {
-            warmer.sieved = Done::default();
+            warmer.skip_indexed = Done::default();
         }
         (warmer.peers, warmer.now_ns) = (peers, now_ns);
         let is_recent = |run: &Run| run.sealed_ns.max > now_ns - RECENT_NS;
@@ -94,7 +95,7 @@ pub(crate) async fn run(node: Arc<Node>) {
             node.catalog.read(|state| state.segments.runs().rev().take_while(is_wanted).cloned().collect());
         warmer.make_digests(&runs).await;
         warmer.make_locators(&runs).await;
-        warmer.make_sieves(&runs[..runs.iter().take_while(|run| is_recent(run)).count()]).await;
+        warmer.make_skip_indexes(&runs[..runs.iter().take_while(|run| is_recent(run)).count()]).await;
         // A catalog that is still catching up may lack runs that it will list.
         if node.catalog.readiness().is_ok() {
             warmer.saved.keep_only(disk, &runs).await;
@@ -112,23 +113,23 @@ impl Warmer {
         run.sealed_ns.max > self.now_ns - URGENT_NS
     }
 
-    async fn make_sieves(&mut self, runs: &[Run]) {
+    async fn make_skip_indexes(&mut self, runs: &[Run]) {
         let (node, mut older) = (self.node.clone(), 0);
-        for run in self.sieved.left_of(runs) {
+        for run in self.skip_indexed.left_of(runs) {
             let mut segments = Vec::from_iter(run.segments().rev().filter(|segment| segment.is_large()));
-            segments.retain(|it| self.is_mine(node.reader_of(it, &self.peers)) && node.reader.lacks_sieve(it));
+            segments.retain(|it| self.is_mine(node.reader_of(it, &self.peers)) && node.reader.lacks_skip_index(it));
             older += if self.is_urgent(run) { 0 } else { segments.len() };
             let mut has_failed = false;
             for segment in &segments {
-                let is_made = node.reader.make_sieve(segment).await.is_ok();
+                let is_made = node.reader.make_skip_index(segment).await.is_ok();
                 node.count(if is_made { "sieves_made" } else { "sieves_failed" }, 1);
                 has_failed |= !is_made;
                 yield_now().await;
             }
             if !has_failed {
-                self.sieved.add(run);
+                self.skip_indexed.add(run);
             }
-            if older >= OLDER_SIEVES_PER_TURN {
+            if older >= OLDER_SKIP_INDEXES_PER_TURN {
                 break;
             }
         }

@@ -19,7 +19,7 @@ async fn first_receiver(place: &Path) -> String {
     let archive = Archive::in_folder(place).unwrap();
     let catalog = archive.read_catalog(archive.catalogs().await.unwrap().last().unwrap()).await.unwrap();
     let mut state = reqpath_platform::tagged::decode::<Snapshot>(&catalog).unwrap().restored().unwrap();
-    state.oversight.notify.receivers.pop_first().unwrap().1.url().into()
+    state.alerting.notify.receivers.pop_first().unwrap().1.url().into()
 }
 
 #[test]

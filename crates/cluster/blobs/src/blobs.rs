@@ -13,10 +13,10 @@ use reqpath_platform::{Class, NodeId, Platform, Service};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
+use crate::local_store::Claim;
 use crate::node::Node;
 use crate::protocol::Server;
 use crate::put::Until;
-use crate::shelf::Claim;
 use crate::table::Fate;
 use crate::{BlobCommand, BlobId, NewBlob, Registry, S3Config, upkeep};
 
@@ -179,8 +179,8 @@ impl Blobs {
     }
 
     pub async fn space(&self) -> io::Result<DiskSpace> {
-        let (available_bytes, total_bytes) = self.node.shelf.space(Claim::Usual).await?;
-        let blob_bytes = self.node.shelf.copies.lock().values().map(|copy| copy.file_bytes).sum();
+        let (available_bytes, total_bytes) = self.node.local_store.space(Claim::Usual).await?;
+        let blob_bytes = self.node.local_store.copies.lock().values().map(|copy| copy.file_bytes).sum();
         Ok(DiskSpace { total_bytes, available_bytes, blob_bytes })
     }
 

@@ -9,7 +9,7 @@ use reqpath_platform::Memory;
 use crate::BlobId;
 
 const BYTES_MAX: usize = 64 << 20;
-/// A node that is behind reads packs a minute late, and a small read from the disk costs a whole block.
+/// A node that is behind reads log objects a minute late, and a small read from the disk costs a whole block.
 const BLOBS_MAX: usize = 8192;
 
 pub(crate) struct Cache {

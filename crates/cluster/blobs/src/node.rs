@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use crate::bucket::{Bucket, Folder};
 use crate::cache::Cache;
+use crate::local_store::LocalStore;
 use crate::outage::{Outage, OutagesBySize};
-use crate::shelf::Shelf;
 use crate::{BlobId, BlobTable, BlobsConfig, Registry};
 
 /// Each holds a whole blob in memory.
@@ -26,7 +26,7 @@ pub(crate) struct Node {
     pub platform: Platform,
     pub registry: Arc<dyn Registry>,
     pub config: BlobsConfig,
-    pub shelf: Shelf,
+    pub local_store: LocalStore,
     pub bucket: Option<Bucket>,
     pub store_writes: Outage,
     pub store_writes_by_size: OutagesBySize,
@@ -54,7 +54,7 @@ impl Node {
     pub async fn open(platform: Platform, registry: Arc<dyn Registry>, config: BlobsConfig) -> io::Result<Self> {
         let bucket = config.s3.as_ref().map(Bucket::open).transpose();
         let bucket = bucket.map_err(|cause| io::Error::other(format!("[blobs.s3]: {cause}")))?;
-        let shelf = Shelf::open(platform.disk.clone(), config.reserve_bytes).await?;
+        let local_store = LocalStore::open(platform.disk.clone(), config.reserve_bytes).await?;
         let cache = Cache::new(platform.machine.memory()).into();
         let (health, last_copy_budget, put_budgets, read_budgets, next_id, counters) = Default::default();
         let (id, pulls) = (registry.node_id(), Semaphore::new(PULLS_AT_ONCE));
@@ -63,7 +63,7 @@ impl Node {
             platform,
             registry,
             config,
-            shelf,
+            local_store,
             bucket,
             store_writes: Outage::default(),
             store_writes_by_size: OutagesBySize::default(),

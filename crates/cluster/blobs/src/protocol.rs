@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ask::time_limit;
 use crate::format::BlobFile;
+use crate::local_store::Claim;
 use crate::node::Node;
-use crate::shelf::Claim;
 use crate::{BlobId, Peer};
 
 #[derive(Serialize, Deserialize)]

@@ -13,10 +13,10 @@ use tokio::time::Instant;
 use crate::ask::describe;
 use crate::bucket::Bucket;
 use crate::format::BlobFile;
+use crate::local_store::{Claim, FULL};
 use crate::node::Node;
 use crate::placement::{Placement, count_zones};
 use crate::protocol::Request;
-use crate::shelf::{Claim, FULL};
 use crate::table::{COPIES, NUMBERS_PER_GENERATION, QUORUM, is_each_a_holder};
 use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, NewBlob, Peer};
 
@@ -83,7 +83,7 @@ impl Node {
     }
 
     pub async fn store_here(&self, file: &BlobFile, claim: Claim) -> Result<(), String> {
-        self.shelf.write(file, claim).await.map_err(|cause| {
+        self.local_store.write(file, claim).await.map_err(|cause| {
             self.count("refused_copies", 1);
             if cause.kind() == ErrorKind::StorageFull { FULL.into() } else { cause.to_string() }
         })
@@ -91,7 +91,7 @@ impl Node {
 
     /// Reads a whole blob from wherever it is sound, and stores it on this node.
     pub async fn copy_here(&self, class: Class, claim: Claim, id: BlobId, bytes: u64) -> Result<(), String> {
-        let (available, _) = self.shelf.space(claim).await.map_err(|cause| cause.to_string())?;
+        let (available, _) = self.local_store.space(claim).await.map_err(|cause| cause.to_string())?;
         if available < bytes {
             return Err(FULL.into());
         }

@@ -10,9 +10,9 @@ use reqpath_platform::{Class, NodeId};
 
 use crate::ask::describe;
 use crate::bucket::Bucket;
+use crate::local_store::ReadError;
 use crate::node::Node;
 use crate::protocol::Request;
-use crate::shelf::ReadError;
 use crate::table::Fate;
 use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, Peer};
 
@@ -56,7 +56,7 @@ impl Node {
     }
 
     pub async fn read_disk(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, String> {
-        self.shelf.read(id, range).await.map_err(|error| match error {
+        self.local_store.read(id, range).await.map_err(|error| match error {
             ReadError::NotHeld => "it has no such copy".into(),
             ReadError::StillBad(cause) | ReadError::Failed(cause) => cause.to_string(),
             ReadError::NewlyBad(cause) => {
@@ -112,7 +112,7 @@ impl Node {
             peers.push(Bucket::as_peer());
             return peers;
         }
-        let is_held_here = self.shelf.blob_bytes(id).is_some();
+        let is_held_here = self.local_store.blob_bytes(id).is_some();
         let is_unlisted_here = |node: NodeId| node == self.id && is_held_here;
         peers.retain(|peer| entry.as_ref().is_none_or(|entry| entry.has_copy_on(peer.id)) || is_unlisted_here(peer.id));
         peers.sort_by_cached_key(|peer| {

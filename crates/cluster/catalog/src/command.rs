@@ -5,42 +5,45 @@ use std::ops::Range;
 
 use reqpath_blobs::{AdmitError, BlobCommand, NewBlob};
 use reqpath_platform::{NodeId, Pressure};
-use reqpath_records::{Name, Seat, StreamId, StreamReport};
+use reqpath_records::{Name, StreamId, StreamReport, WorkerId};
 use reqpath_segments::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::SettingsCommand;
-use crate::{Bar, Cost, Group, HostNews, Pacing, SliceOrder, Worker, migration};
+use crate::{Bar, Cost, HostNews, HostPartition, LiveWindowOrder, Pacing, Worker, migration};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Join(Join),
-    Pulse(Pulse),
+    #[serde(rename = "Pulse")]
+    Heartbeat(Heartbeat),
     Decide(Decision),
     /// A blob of batches. `readers` own its hosts in that epoch, and `head` lists the batches.
-    Pack {
+    #[serde(rename = "Pack")]
+    LogObject {
         epoch: u64,
         blob: NewBlob,
         head: Range<u32>,
-        readers: Vec<Seat>,
+        readers: Vec<WorkerId>,
         news: Vec<(Name, HostNews)>,
     },
-    /// These seats' agents are shipping, and no pack can be written.
+    /// These workers' agents are shipping, and no log object can be written.
     Stalled {
-        readers: Vec<Seat>,
+        readers: Vec<WorkerId>,
     },
     /// From level 5. A node has had these hosts' shipments for a while, and has not been able to acknowledge them.
     Delayed {
         hosts: Vec<Name>,
     },
     Seal(Seal),
-    /// `keeps` are the groups that the seat has handed over, and of which it still keeps fragments.
+    /// `keeps` are the host partitions that the worker has handed over, and of which it still keeps fragments.
     Checkpoint {
-        seat: Seat,
+        #[serde(rename = "seat")]
+        worker_id: WorkerId,
         number: u64,
         blob: NewBlob,
         progress: Progress,
-        keeps: Vec<Group>,
+        keeps: Vec<HostPartition>,
     },
     Blobs(BlobCommand),
     Segments(SegmentCommand),
@@ -56,7 +59,8 @@ pub enum Command {
     /// Lets the nodes of a restored cluster begin to work.
     FinishRestore,
     /// From level 3.
-    Oversight(crate::OversightCommand),
+    #[serde(rename = "Oversight")]
+    Alerting(crate::AlertingCommand),
     /// From level 5.
     Parcels(crate::ParcelCommand),
     /// Only ever read from a log that the first release wrote.
@@ -76,9 +80,10 @@ pub enum Rejection {
     UnknownNode,
     #[error("the catalog does not know this host")]
     UnknownHost,
-    #[error("the seat was lost")]
-    NoSeat,
-    #[error("a seat was lost or a group has moved in the meantime")]
+    #[error("the worker was lost")]
+    #[serde(rename = "NoSeat")]
+    NoLease,
+    #[error("a worker was lost or a host partition has moved in the meantime")]
     OldEpoch,
     #[error(transparent)]
     Blob(#[from] AdmitError),
@@ -95,7 +100,7 @@ pub enum Rejection {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Join {
     pub node: NodeId,
-    /// Random at each start. A seat is one incarnation's, since the next cannot know what that has sent.
+    /// Random at each start. A worker is one incarnation's, since the next cannot know what that has sent.
     pub incarnation: u64,
     pub address: String,
     pub url: String,
@@ -107,7 +112,7 @@ pub struct Join {
 
 /// A node's sign of life.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct Heartbeat {
     pub node: NodeId,
     pub incarnation: u64,
     /// The newest entry that the node had applied. That entry was committed before this one got its time, so this
@@ -115,13 +120,14 @@ pub struct Pulse {
     pub applied_index: u64,
     pub applied_ns: i64,
     pub cannot_reach: Vec<NodeId>,
-    /// If it has a seat.
+    /// If it has a lease.
     pub work: Option<Standing>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
-    pub seat: Seat,
+    #[serde(rename = "seat")]
+    pub worker_id: WorkerId,
     /// Its horizon, and the view in which it has reached that.
     pub linked_ns: i64,
     pub view: u64,
@@ -139,9 +145,10 @@ pub struct Standing {
     pub takes_until_ns: Option<i64>,
     #[serde(default)]
     pub main: Pacing,
-    /// With the epoch of its slice.
+    /// With the epoch of its live window.
     #[serde(default)]
-    pub express: Option<(u64, Pacing)>,
+    #[serde(rename = "express")]
+    pub live_pipeline: Option<(u64, Pacing)>,
 }
 
 /// All that changes who works on what. Every node applies it as it stands, whatever its own release would have chosen.
@@ -149,23 +156,29 @@ pub struct Standing {
 pub struct Decision {
     /// How many came before it, so that one made from an old state is refused.
     pub number: u64,
-    pub unseated: Vec<Seat>,
-    pub seated: Vec<(Seat, Worker)>,
+    #[serde(rename = "unseated")]
+    pub dismissed: Vec<WorkerId>,
+    #[serde(rename = "seated")]
+    pub working: Vec<(WorkerId, Worker)>,
     pub barred: Option<(NodeId, Bar)>,
-    pub sectors: Vec<(u16, Seat)>,
-    /// A group moves at once if its owner has no seat. Otherwise that hands it over.
-    pub groups: Vec<(Group, Seat)>,
+    #[serde(rename = "sectors")]
+    pub join_partitions: Vec<(u16, WorkerId)>,
+    /// A host partition moves at once if its owner has no lease. Otherwise that hands it over.
+    #[serde(rename = "groups")]
+    pub host_partitions: Vec<(HostPartition, WorkerId)>,
     #[serde(default)]
-    pub slice: Option<SliceOrder>,
+    #[serde(rename = "slice")]
+    pub live_window: Option<LiveWindowOrder>,
 }
 
 /// "These inputs gave these traces."
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seal {
-    pub seat: Seat,
-    /// In which no seat that the traces draw on was lost, and the receipt's sections are addressed rightly.
+    #[serde(rename = "seat")]
+    pub worker_id: WorkerId,
+    /// In which no worker that the traces draw on was lost, and the receipt's sections are addressed rightly.
     pub epoch: u64,
-    /// Counts a seat's seals, so that one sent twice is taken once.
+    /// Counts a worker's seals, so that one sent twice is taken once.
     pub number: u64,
     pub segments: Vec<(NewBlob, SegmentSummary)>,
     pub spans: u64,
@@ -174,42 +187,46 @@ pub struct Seal {
     pub head: Range<u32>,
 }
 
-/// What a checkpoint holds: where another seat would take up these groups.
+/// What a checkpoint holds: where another worker would take up these host partitions.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
     pub head: Range<u32>,
-    /// It stands for the feed's packs and receipts before these positions, and names no batch before the third.
-    pub packs_position: u64,
+    /// It stands for the ingest log's log objects and receipts before these positions, and names no batch before the
+    /// third.
+    #[serde(rename = "packs_position")]
+    pub log_objects_position: u64,
     pub receipts_position: u64,
     pub oldest_position: u64,
     /// In order, each with its tenure.
-    pub groups: Vec<(Group, u64, Cost)>,
+    #[serde(rename = "groups")]
+    pub host_partitions: Vec<(HostPartition, u64, Cost)>,
     /// Those of them that go to their heirs now.
-    pub handed_over: Vec<Group>,
+    pub handed_over: Vec<HostPartition>,
     /// Hosts whose times are no longer in doubt, and hosts to forget.
     pub trusted: Vec<Name>,
     pub long_gone: Vec<Name>,
     #[serde(default)]
     pub quiet: Vec<(Name, QuietStream)>,
-    /// From level 5, as are the fields below. The books that the checkpoint leaves out, and the blob if it is new.
+    /// From level 5, as are the fields below. The host states that the checkpoint leaves out, and the blob if it is
+    /// new.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub dormant: Option<DormantBooks>,
+    pub dormant: Option<DormantHostStates>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub new_dormant: Option<NewBlob>,
-    /// In order: the groups of whose spans it holds the only copy. `None` stands for all.
+    /// In order: the host partitions of whose spans it holds the only copy. `None` stands for all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub holds_spans_of: Option<Vec<Group>>,
+    pub holds_spans_of: Option<Vec<HostPartition>>,
 }
 
-/// A blob in the form of a checkpoint, with the books of hosts that have long been silent. Many checkpoints share it.
+/// A blob in the form of a checkpoint, with the state of hosts that have long been silent. Many checkpoints share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DormantBooks {
+pub struct DormantHostStates {
     pub blob: reqpath_blobs::BlobId,
     pub head_start: u32,
     pub head_end: u32,
 }
 
-/// How far a stream had come when its agent fell quiet. If the checkpoint is lost, no pack is left to tell.
+/// How far a stream had come when its agent fell quiet. If the checkpoint is lost, no log object is left to tell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuietStream {
     pub id: StreamId,

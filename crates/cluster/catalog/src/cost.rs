@@ -1,4 +1,4 @@
-//! What it takes to link a group of hosts, and whether moving it would cost links too.
+//! What it takes to link a host partition of hosts, and whether moving it would cost links too.
 
 use serde::{Deserialize, Serialize};
 

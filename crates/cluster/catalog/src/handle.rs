@@ -17,7 +17,7 @@ const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 const LEAP_SETTLES_IN: Duration = Duration::from_millis(2500);
 /// The status must be answered within 4 s.
 const LEAPS_SETTLE_IN: Duration = Duration::from_secs(3);
-/// Pulses add entries all the time, and an election is over by then.
+/// Heartbeats add entries all the time, and an election is over by then.
 const STALE_AFTER_NS: i64 = 3 * SECOND_NS;
 /// Linking this far behind is close to making traces late.
 const BEHIND_NS: i64 = 2 * SECOND_NS;
@@ -55,7 +55,8 @@ impl Catalog {
         (age_ns > STALE_AFTER_NS).then(cause)
     }
 
-    /// Joining lifts a node's bar, and a leader of the earlier release would seat it at once. So a new bar goes with it.
+    /// Joining lifts a node's bar, and a leader of the earlier release would worker it at once. So a new bar goes with
+    /// it.
     pub async fn join(&self, join: Join) -> Result<Reply, ProposeError> {
         let bar = self.read(|state| state.bar_for_newcomer(join.node));
         let barring = async { self.propose(Command::Decide(bar?)).await.ok() };
@@ -66,7 +67,7 @@ impl Catalog {
     pub async fn keep_control(self) {
         let (mut controller, mut applied) = (Controller::default(), self.applied());
         loop {
-            // Such a leader would seat a node of either release at its next look, so the bar must come sooner.
+            // Such a leader would worker a node of either release at its next look, so the bar must come sooner.
             match self.is_led_by_earlier_release() {
                 true => drop(applied.changed().await),
                 false => tokio::time::sleep(CONTROL_INTERVAL).await,

@@ -59,7 +59,8 @@ pub struct Host {
     shared: BTreeMap<IpAddr, i64>,
     stopped_ns: Option<i64>,
     change: u64,
-    /// The last reports of its streams that have ended or fallen quiet, which no agent would send again if its books were lost.
+    /// The last reports of its streams that have ended or fallen quiet, which no agent would send again if its host
+    /// states were lost.
     pub ended: Account,
     pub(crate) expired: u64,
     /// It may still go by a time from before that outage.
@@ -209,7 +210,7 @@ impl Hosts {
         self.changed.push_back(name);
     }
 
-    /// From when a host may have shipped spans before its book first heard of it, if anything tells.
+    /// From when a host may have shipped spans before its host state first heard of it, if anything tells.
     pub fn unknown_since_ns(&self, name: Name, first_heard_ns: i64) -> Option<i64> {
         let known_earlier = self.get(name).filter(|host| (1..first_heard_ns).contains(&host.contact_ns));
         known_earlier.map(|host| host.since_ns).or(self.broke_off_ns)

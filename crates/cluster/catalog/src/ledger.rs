@@ -15,7 +15,7 @@ use self::branches::Branches;
 pub use self::fingerprints::{Fingerprints, Recall};
 use self::unverified::Unverified;
 use crate::command::QuietStream;
-use crate::pack::{BatchArrival, Taken};
+use crate::log_object::{BatchArrival, Taken};
 
 /// Older streams are folded into one total.
 const STREAMS_MAX: usize = 64;
@@ -121,7 +121,7 @@ impl Stream {
 
 impl Account {
     /// Returns how many spans the agent was told are taken, and this account lacks: the cluster was restored from a
-    /// backup, or a pack was lost. They are counted, and the stream goes on after them.
+    /// backup, or a log object was lost. They are counted, and the stream goes on after them.
     pub fn hear(&mut self, id: StreamId, report: StreamReport, now_ns: i64) -> u64 {
         if self.memo.folded.contains(&id) {
             return 0;
@@ -175,7 +175,8 @@ impl Account {
         (self.retired, self.memo.running) = (retired, None);
     }
 
-    /// For a host whose books are lost, from the last reports that the catalog has. All their spans count as missing.
+    /// For a host whose host states are lost, from the last reports that the catalog has. All their spans count as
+    /// missing.
     pub fn after_loss(&self) -> Account {
         let missed = |stream: &Stream| Missed { stream: stream.id, taken: stream.taken, at_ns: stream.heard_ns };
         let heard_ns = self.streams.iter().map(|stream| stream.heard_ns);
@@ -184,7 +185,7 @@ impl Account {
         Account { memo, ..self.clone() }
     }
 
-    /// For such an account, once it has heard what is left of the feed.
+    /// For such an account, once it has heard what is left of the ingest log.
     pub fn note_rebuilt(&mut self) {
         self.memo.unproven = self.ledger(0).dropped_by_reason.get(&MISSING.into()).copied();
     }
@@ -199,9 +200,9 @@ impl Account {
         self.counted_ns(id, batch, spans_before, now_ns).is_some_and(|at_ns| at_ns <= now_ns)
     }
 
-    /// When such a batch's spans were counted as missing. That may be after it came, if the feed is read again.
+    /// When such a batch's spans were counted as missing. That may be after it came, if the ingest log is read again.
     fn counted_ns(&self, id: StreamId, batch: &BatchArrival, spans_before: u64, now_ns: i64) -> Option<i64> {
-        // The previous release believes the cut, and may read a pack that has no anchors.
+        // The previous release believes the cut, and may read a log object that has no anchors.
         let cut_ns = if batch.anchor.is_some() { batch.cut_after_ns(now_ns) } else { batch.cluster_cut_ns() };
         self.missed(id).filter(|it| spans_before < it.taken && cut_ns <= it.at_ns).map(|it| it.at_ns)
     }
@@ -269,13 +270,13 @@ impl Account {
         }
     }
 
-    /// The feed is being read again after a loss, and still has batches that were counted as missing.
+    /// The ingest log is being read again after a loss, and still has batches that were counted as missing.
     fn is_read_again(&self, stream: &Stream) -> bool {
         self.missed(stream.id).is_some_and(|missed| stream.heard_ns < missed.at_ns)
     }
 
     pub fn write_off(&mut self, spans: u64) {
-        // An express lane's account is empty.
+        // A live pipeline's account is empty.
         self.stored = self.stored.saturating_sub(spans);
         add_count(&mut self.folded.dropped, WRITTEN_OFF.into(), spans);
     }

@@ -4,20 +4,20 @@
 //! so no result is visible before its commit, and work that was not committed can always be redone.
 
 mod address_names;
+mod alerting;
 mod command;
 mod controller;
 mod cost;
-mod feed;
-mod groups;
 mod handle;
+mod host_partitions;
 mod hosts;
+mod ingest_log;
 mod leaps;
 mod ledger;
 mod level;
+mod log_object;
 pub mod migration;
-mod oversight;
 mod pacing;
-mod pack;
 mod parcels;
 mod restore;
 mod retention;
@@ -31,27 +31,27 @@ mod wall_times;
 mod withheld;
 mod write_off;
 
+pub use alerting::{
+    Alerting, AlertingCommand, Charge, Counted, EndReason, Ending, Harmed, Ill, Incident, Indicator, Receiver, Stage,
+    Subject,
+};
 pub use command::{
-    Command, Decision, DormantBooks, Join, Progress, Pulse, QuietStream, Rejection, Reply, Seal, Standing,
+    Command, Decision, DormantHostStates, Heartbeat, Join, Progress, QuietStream, Rejection, Reply, Seal, Standing,
 };
 pub use controller::Controller;
 pub use cost::Cost;
-pub use feed::{Feed, FeedEntry, FeedItem};
-pub use groups::{Group, Groups, Holding, Resume, Start};
 pub use handle::{Catalog, ProposeError};
+pub use host_partitions::{Holding, HostPartition, HostPartitions, Resume, Start};
 pub use hosts::{Host, HostNews, Hosts};
+pub use ingest_log::{IngestLog, IngestLogEntry, IngestLogItem};
 pub use ledger::{Account, Fingerprints, Recall, StreamMemo, add_intake};
 pub use level::{LEVEL, RaiseError};
-pub use oversight::{
-    Charge, Counted, EndReason, Ending, Harmed, Ill, Incident, Indicator, Oversight, OversightCommand, Receiver, Stage,
-    Subject,
-};
-pub use pacing::{Backlog, Cause, Pacing, Slice, SliceOrder};
-pub use pack::{Arrival, BatchArrival, CLOCK_SLACK_NS, Taken};
+pub use log_object::{Arrival, BatchArrival, CLOCK_SLACK_NS, Taken};
+pub use pacing::{Backlog, Cause, LiveWindow, LiveWindowOrder, Pacing};
 pub use parcels::{Parcel, ParcelCommand, Parcels};
 pub use restore::Restoring;
 pub use retention::{Budget, Kept, Retention, RetentionOrder};
-pub use roster::{Bar, Moment, Node, PULSE_INTERVAL, Roster, Seated, Worker};
+pub use roster::{ActiveWorker, Bar, HEARTBEAT_INTERVAL, Moment, Node, Roster, Worker};
 pub use settings::{Profile, Settings, SettingsCommand};
 pub use state::State;
 pub use status::{DraftStatus, HostAccount, Intake, Lag};

@@ -1,18 +1,20 @@
-//! How far each seat's lanes have come, and the slice of time that the express lane has.
+//! How far each worker's pipelines have come, and the live window of time that the live pipeline has.
 
 use std::ops::Range;
 
 use reqpath_platform::Pressure;
-use reqpath_records::{Name, SECOND_NS, Seat};
+use reqpath_records::{Name, SECOND_NS, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
 
-/// An express lane whose batches wait this long on some seat needs all the time that there is.
-const EXPRESS_DELAY_NS_MAX: i64 = SECOND_NS;
-/// A lane is level with the present after its start and each skip. In an overload it has fallen behind again by then.
+/// A live pipeline whose batches wait this long on some worker needs all the time that there is.
+const LIVE_DELAY_NS_MAX: i64 = SECOND_NS;
+/// A pipeline is level with the present after its start and each skip. In an overload it has fallen behind again by
+/// then.
 const AFTER_SKIP_NS: i64 = 3 * SECOND_NS;
-/// A slice begins this near the present when a lane has been losing ground. One for an outage's backlog begins earlier.
+/// A live window begins this near the present when a pipeline has been losing ground. One for an outage's backlog
+/// begins earlier.
 const LEVEL_START_NS_MAX: i64 = 5 * SECOND_NS / 4;
 /// A host that has yet to reach an older one could bring nothing in time.
 const SKIPS_KEPT: usize = 3;
@@ -22,21 +24,21 @@ const SILENT_TOGETHER_NS: i64 = 5 * SECOND_NS;
 const UNSHIPPED_NS_MIN: i64 = 2 * SECOND_NS;
 
 /// Batches cut from `from_ns` on are linked ahead of the older ones. It lasts for one epoch, so its end fences off its
-/// commits as the loss of a seat does.
+/// commits as the loss of a worker does.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Slice {
+pub struct LiveWindow {
     pub epoch: u64,
     pub from_ns: i64,
     pub opened_ns: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum SliceOrder {
+pub enum LiveWindowOrder {
     /// In place of the one that is open, if any is.
     Open {
         from_ns: i64,
     },
-    /// Its lane leaves this time to the main one.
+    /// Its pipeline leaves this time to the backlog one.
     Skip {
         from_ns: i64,
         until_ns: i64,
@@ -44,7 +46,7 @@ pub enum SliceOrder {
     Close,
 }
 
-/// What one lane of a seat tells the other seats.
+/// What one pipeline of a worker tells the other workers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Pacing {
@@ -58,14 +60,15 @@ pub struct Pacing {
     /// Those whose agents are live, and of them the ones whose present waits behind older batches.
     pub active: u32,
     pub behind: u32,
-    /// How many ship their present ahead of a backlog, in vain so far, and the earliest start of a slice that could use it.
+    /// How many ship their present ahead of a backlog, in vain so far, and the earliest start of a live window that
+    /// could use it.
     pub stranded: (u32, i64),
     /// The [keys](Backlog::key) of hosts that ship both, each with whether it must hold its present back, or else its backlog.
     pub held: Vec<(u32, bool)>,
     /// How long the middle host's next batch has waited.
     pub delay_ns: i64,
     pub backlogs: Vec<Backlog>,
-    /// The end of the last skip that its seat knows of.
+    /// The end of the last skip that its worker knows of.
     pub skipped_ns: i64,
 }
 
@@ -76,7 +79,7 @@ pub struct Backlog {
     pub is_awaited: bool,
     /// How far the last of them has been linked.
     pub front_ns: i64,
-    /// By [`Backlog::key`], since a whole fleet's names would swell every pulse.
+    /// By [`Backlog::key`], since a whole fleet's names would swell every heartbeat.
     pub hosts: Vec<u32>,
 }
 
@@ -101,45 +104,52 @@ impl Backlog {
 }
 
 impl State {
-    pub fn slice(&self) -> Option<Slice> {
-        self.last_slice.filter(|slice| slice.epoch == self.groups.epoch())
+    pub fn live_window(&self) -> Option<LiveWindow> {
+        self.last_live_window.filter(|live_window| live_window.epoch == self.host_partitions.epoch())
     }
 
-    /// The times that the open slice's lane leaves out, oldest first. The first has no beginning.
-    pub fn skips_ns(&self, slice: Slice) -> Option<&[Range<i64>]> {
-        (self.slice() == Some(slice)).then_some(&self.skips_ns)
+    /// The times that the open live window's pipeline leaves out, oldest first. The first has no beginning.
+    pub fn skips_ns(&self, live_window: LiveWindow) -> Option<&[Range<i64>]> {
+        (self.live_window() == Some(live_window)).then_some(&self.skips_ns)
     }
 
-    /// Each seat's, of a slice's lane or else of the main one.
-    pub fn pacings(&self, slice: Option<Slice>) -> impl Iterator<Item = (Seat, &Pacing)> + Clone {
-        self.roster.seated().filter_map(move |(seat, seated)| match (slice, &seated.standing.express) {
-            (None, _) => Some((seat, &seated.standing.main)),
-            (Some(slice), Some((epoch, pacing))) if slice.epoch == *epoch => Some((seat, pacing)),
-            _ => None,
+    /// Each worker's, of a live window's pipeline or else of the backlog one.
+    pub fn pacings(&self, live_window: Option<LiveWindow>) -> impl Iterator<Item = (WorkerId, &Pacing)> + Clone {
+        self.roster.working().filter_map(move |(worker_id, working)| {
+            match (live_window, &working.standing.live_pipeline) {
+                (None, _) => Some((worker_id, &working.standing.main)),
+                (Some(live_window), Some((epoch, pacing))) if live_window.epoch == *epoch => Some((worker_id, pacing)),
+                _ => None,
+            }
         })
     }
 
     /// Even the present is well behind, so work that has a cost for each lot is done in larger ones.
     pub fn is_overloaded(&self) -> bool {
-        let began_level = self.slice().is_some_and(|slice| slice.opened_ns - slice.from_ns < LEVEL_START_NS_MAX);
-        (began_level || self.skips_ns.len() > 1) && self.is_express_short()
+        let began_level = self
+            .live_window()
+            .is_some_and(|live_window| live_window.opened_ns - live_window.from_ns < LEVEL_START_NS_MAX);
+        (began_level || self.skips_ns.len() > 1) && self.is_live_short()
     }
 
-    /// The main lanes give way meanwhile. One that has not been heard yet is short too, since each begins in the past.
-    pub fn is_express_short(&self) -> bool {
-        let keeping_up = |slice| self.pacings(Some(slice)).filter(|(_, it)| it.delay_ns <= EXPRESS_DELAY_NS_MAX);
+    /// The backlog pipelines give way meanwhile. One that has not been heard yet is short too, since each begins in the
+    /// past.
+    pub fn is_live_short(&self) -> bool {
+        let keeping_up =
+            |live_window| self.pacings(Some(live_window)).filter(|(_, it)| it.delay_ns <= LIVE_DELAY_NS_MAX);
         let has_skipped = self.skips_ns.iter().any(|skip| self.now.time_ns < skip.end + AFTER_SKIP_NS);
-        self.slice().is_some_and(|slice| has_skipped || keeping_up(slice).count() < self.roster.seated().count())
+        self.live_window()
+            .is_some_and(|live_window| has_skipped || keeping_up(live_window).count() < self.roster.working().count())
     }
 
-    /// That of the seat which is worst off, since every seat's spans pass through it.
+    /// That of the worker which is worst off, since every worker's spans pass through it.
     pub fn memory_pressure(&self) -> Pressure {
-        self.roster.seated().map(|(_, seated)| seated.standing.memory).max().unwrap_or_default()
+        self.roster.working().map(|(_, working)| working.standing.memory).max().unwrap_or_default()
     }
 
     /// How far the middle one of the fleet's hosts is linked, roughly.
-    pub fn median_ns(&self, slice: Option<Slice>) -> Option<i64> {
-        let counted = self.pacings(slice).filter(|(_, it)| it.hosts > 0);
+    pub fn median_ns(&self, live_window: Option<LiveWindow>) -> Option<i64> {
+        let counted = self.pacings(live_window).filter(|(_, it)| it.hosts > 0);
         let mut medians = Vec::from_iter(counted.map(|(_, it)| (it.median_ns, i64::from(it.hosts))));
         medians.sort_unstable();
         let mut left = medians.iter().map(|&(_, hosts)| hosts).sum::<i64>() / 2;
@@ -160,42 +170,49 @@ impl State {
             && self.pacings(None).all(|(_, it)| it.active == 0)
     }
 
-    /// The credit of a seat's agents. When most links are filling, every agent's spans crowd those of the seat that is worst off.
-    pub fn takes_until_ns(&self, owner: Seat) -> Option<i64> {
-        let standings = || self.roster.seated().map(|(seat, seated)| (seat, &seated.standing));
+    /// The credit of a worker's agents. When most links are filling, every agent's spans crowd those of the worker that
+    /// is worst off.
+    pub fn takes_until_ns(&self, owner: WorkerId) -> Option<i64> {
+        let standings = || self.roster.working().map(|(worker_id, working)| (worker_id, &working.standing));
         let is_shared = self.are_most_links_filling();
-        standings().filter(|&(seat, _)| is_shared || seat == owner).filter_map(|(_, it)| it.takes_until_ns).min()
+        standings()
+            .filter(|&(worker_id, _)| is_shared || worker_id == owner)
+            .filter_map(|(_, it)| it.takes_until_ns)
+            .min()
     }
 
     fn are_most_links_filling(&self) -> bool {
-        2 * self.roster.seated().filter(|(_, it)| it.standing.is_filling).count() > self.roster.seated().count()
+        2 * self.roster.working().filter(|(_, it)| it.standing.is_filling).count() > self.roster.working().count()
     }
 
     /// So full that all agents are held back.
     pub(crate) fn are_links_full(&self) -> bool {
-        self.are_most_links_filling() && self.roster.seated().any(|(_, it)| it.standing.takes_until_ns.is_some())
+        self.are_most_links_filling() && self.roster.working().any(|(_, it)| it.standing.takes_until_ns.is_some())
     }
 
-    pub fn backlogs(&self, slice: Option<Slice>) -> impl Iterator<Item = &Backlog> {
-        self.pacings(slice).flat_map(|(_, pacing)| &pacing.backlogs)
+    pub fn backlogs(&self, live_window: Option<LiveWindow>) -> impl Iterator<Item = &Backlog> {
+        self.pacings(live_window).flat_map(|(_, pacing)| &pacing.backlogs)
     }
 
-    /// A slice's assemblers know one view, so a new view ends it.
-    pub(crate) fn order_slice(&mut self, order: Option<SliceOrder>, is_new_view: bool) {
-        if matches!(order, Some(SliceOrder::Open { .. } | SliceOrder::Close)) || is_new_view && self.slice().is_some() {
-            self.groups.open_epoch();
+    /// A live window's assemblers know one view, so a new view ends it.
+    pub(crate) fn order_live_window(&mut self, order: Option<LiveWindowOrder>, is_new_view: bool) {
+        if matches!(order, Some(LiveWindowOrder::Open { .. } | LiveWindowOrder::Close))
+            || is_new_view && self.live_window().is_some()
+        {
+            self.host_partitions.open_epoch();
         }
         match order {
-            Some(SliceOrder::Open { from_ns }) => {
-                self.last_slice = Some(Slice { epoch: self.groups.epoch(), from_ns, opened_ns: self.now.time_ns });
+            Some(LiveWindowOrder::Open { from_ns }) => {
+                self.last_live_window =
+                    Some(LiveWindow { epoch: self.host_partitions.epoch(), from_ns, opened_ns: self.now.time_ns });
                 self.skips_ns = Vec::from_iter(Some(i64::MIN..from_ns));
             }
-            Some(SliceOrder::Skip { from_ns, until_ns }) => {
+            Some(LiveWindowOrder::Skip { from_ns, until_ns }) => {
                 self.skips_ns.push(from_ns..until_ns);
                 self.skips_ns.drain(..self.skips_ns.len().saturating_sub(SKIPS_KEPT));
                 self.skips_ns[0].start = i64::MIN;
             }
-            Some(SliceOrder::Close) | None => {}
+            Some(LiveWindowOrder::Close) | None => {}
         }
     }
 }

@@ -24,11 +24,14 @@ impl State {
         let kept_bytes = self.budget_of_one_copy(&members).min(self.segments.totals().bytes);
         self.restoring = Some(Restoring { backup: (cluster_id, self.now.time_ns), kept_bytes, addresses });
         (self.inherited_id, self.hosts.broke_off_ns) = (Some(cluster_id), Some(self.now.time_ns));
-        self.decide(Decision { unseated: self.roster.seated().map(|(seat, _)| seat).collect(), ..Decision::default() });
+        self.decide(Decision {
+            dismissed: self.roster.working().map(|(worker_id, _)| worker_id).collect(),
+            ..Decision::default()
+        });
         members.iter().for_each(|member| self.forget_node(member.id));
         self.blobs.forget_copies();
-        self.oversight.disown_incidents(self.now.time_ns);
-        self.oversight.counted.is_inherited = true;
+        self.alerting.disown_incidents(self.now.time_ns);
+        self.alerting.counted.is_inherited = true;
     }
 
     /// Gives the segments that a backup holds unpublished the stamps that its cluster went on to give them, in that order.

@@ -1,20 +1,20 @@
-//! The nodes, what each last said of itself, and which of them have seats. It only records: the controller decides.
+//! The nodes, what each last said of itself, and which of them have workers. It only records: the controller decides.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use reqpath_platform::NodeId;
-use reqpath_records::{MILLISECOND_NS, Seat, Seats, View};
+use reqpath_records::{MILLISECOND_NS, View, WorkerId, WorkerIds};
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Decision, Join, Pulse, Rejection, Standing};
+use crate::command::{Decision, Heartbeat, Join, Rejection, Standing};
 
-pub const PULSE_INTERVAL: Duration = Duration::from_millis(200);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Long enough to ride out a busy scheduler, short enough to leave a trace most of its 10 s.
 const SILENT_AFTER_NS: i64 = 1500 * MILLISECOND_NS;
-/// A worker that has died loses its seat before then.
+/// A worker that has died loses its lease before then.
 const PARTED_AFTER_NS: i64 = SILENT_AFTER_NS + 500 * MILLISECOND_NS;
 
 /// Cluster time, and uptime: a clock that stands still while the catalog is down, so that an outage of the catalog
@@ -44,24 +44,26 @@ pub struct Worker {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Roster {
     nodes: BTreeMap<NodeId, Node>,
-    seated: BTreeMap<Seat, Seated>,
+    #[serde(rename = "seated")]
+    working: BTreeMap<WorkerId, ActiveWorker>,
     view: Arc<View>,
-    /// The end of the feed when the view began.
+    /// The end of the ingest log when the view began.
     view_position: u64,
     pub(crate) decisions: u64,
     /// The one that was given last.
-    pub(crate) newest_seat: Seat,
-    /// The most that all seats had linked.
+    #[serde(rename = "newest_seat")]
+    pub(crate) newest_worker: WorkerId,
+    /// The most that all workers had linked.
     pub(crate) linked_ns: i64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Seated {
+pub struct ActiveWorker {
     pub worker: Worker,
     pub standing: Standing,
     pub(crate) next_seal: u64,
     pub(crate) last_checkpoint: u64,
-    /// It has read the feed's receipts up to here.
+    /// It has read the ingest log's receipts up to here.
     pub(crate) position: u64,
 }
 
@@ -73,7 +75,8 @@ pub struct Node {
     pub draining: bool,
     pub(crate) cores: u32,
     pub(crate) incarnation: u64,
-    pub(crate) pulsed_ns: i64,
+    #[serde(rename = "pulsed_ns")]
+    pub(crate) last_heartbeat_ns: i64,
     pub(crate) cannot_reach: Vec<NodeId>,
     pub(crate) complaining_since_ns: Option<i64>,
     pub(crate) bar: Bar,
@@ -82,7 +85,7 @@ pub struct Node {
     pub(crate) level: Option<u32>,
 }
 
-/// A time in which a node that made trouble gets no seat.
+/// A time in which a node that made trouble gets no lease.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bar {
     pub until_ns: i64,
@@ -91,15 +94,15 @@ pub struct Bar {
 
 impl Node {
     pub(crate) fn is_alive(&self, now: Moment) -> bool {
-        now.uptime_ns - self.pulsed_ns < SILENT_AFTER_NS
+        now.uptime_ns - self.last_heartbeat_ns < SILENT_AFTER_NS
     }
 }
 
 impl Default for Roster {
     fn default() -> Self {
-        let view = Arc::new(View { seats: Seats::default(), ..View::alone(Seat::default()) });
-        let (nodes, seated, newest_seat) = Default::default();
-        Roster { nodes, seated, view, view_position: 0, decisions: 0, newest_seat, linked_ns: 0 }
+        let view = Arc::new(View { workers: WorkerIds::default(), ..View::alone(WorkerId::default()) });
+        let (nodes, working, newest_worker) = Default::default();
+        Roster { nodes, working, view, view_position: 0, decisions: 0, newest_worker, linked_ns: 0 }
     }
 }
 
@@ -116,24 +119,24 @@ impl Roster {
         &self.nodes
     }
 
-    pub fn seated(&self) -> impl Iterator<Item = (Seat, &Seated)> + Clone {
-        self.seated.iter().map(|(&seat, seated)| (seat, seated))
+    pub fn working(&self) -> impl Iterator<Item = (WorkerId, &ActiveWorker)> + Clone {
+        self.working.iter().map(|(&worker_id, working)| (worker_id, working))
     }
 
-    pub fn workers(&self) -> impl Iterator<Item = (Seat, &Worker)> {
-        self.seated().map(|(seat, seated)| (seat, &seated.worker))
+    pub fn workers(&self) -> impl Iterator<Item = (WorkerId, &Worker)> {
+        self.working().map(|(worker_id, working)| (worker_id, &working.worker))
     }
 
-    pub fn worker(&self, seat: Seat) -> Option<&Worker> {
-        Some(&self.seated.get(&seat)?.worker)
+    pub fn worker(&self, worker_id: WorkerId) -> Option<&Worker> {
+        Some(&self.working.get(&worker_id)?.worker)
     }
 
-    pub fn standing(&self, seat: Seat) -> Option<&Standing> {
-        Some(&self.seated.get(&seat)?.standing)
+    pub fn standing(&self, worker_id: WorkerId) -> Option<&Standing> {
+        Some(&self.working.get(&worker_id)?.standing)
     }
 
-    pub fn seat_of(&self, node: NodeId, incarnation: u64) -> Option<Seat> {
-        self.workers().find(|(_, it)| (it.node, it.incarnation) == (node, incarnation)).map(|(seat, _)| seat)
+    pub fn worker_of(&self, node: NodeId, incarnation: u64) -> Option<WorkerId> {
+        self.workers().find(|(_, it)| (it.node, it.incarnation) == (node, incarnation)).map(|(worker_id, _)| worker_id)
     }
 
     pub fn linked_ns(&self) -> i64 {
@@ -157,8 +160,8 @@ impl Roster {
         self.nodes.get(&node).is_some_and(|node| node.is_alive(now))
     }
 
-    pub(crate) fn fence(&mut self, seat: Seat) -> Result<&mut Seated, Rejection> {
-        self.seated.get_mut(&seat).ok_or(Rejection::NoSeat)
+    pub(crate) fn fence(&mut self, worker_id: WorkerId) -> Result<&mut ActiveWorker, Rejection> {
+        self.working.get_mut(&worker_id).ok_or(Rejection::NoLease)
     }
 
     pub(crate) fn add(&mut self, node: NodeId) -> &mut Node {
@@ -174,25 +177,26 @@ impl Roster {
             (node.bar.until_ns, node.cannot_reach, node.complaining_since_ns) = Default::default();
         }
         (node.incarnation, node.address, node.url) = (join.incarnation, join.address, join.url);
-        (node.cores, node.pulsed_ns, node.level) = (join.cores.max(1), now.uptime_ns, Some(join.level));
+        (node.cores, node.last_heartbeat_ns, node.level) = (join.cores.max(1), now.uptime_ns, Some(join.level));
     }
 
-    pub(crate) fn pulse(&mut self, pulse: Pulse, now: Moment) -> Result<(), Rejection> {
-        let node = self.nodes.get_mut(&pulse.node).filter(|node| node.incarnation == pulse.incarnation);
+    pub(crate) fn heartbeat(&mut self, heartbeat: Heartbeat, now: Moment) -> Result<(), Rejection> {
+        let node = self.nodes.get_mut(&heartbeat.node).filter(|node| node.incarnation == heartbeat.incarnation);
         let node = node.ok_or(Rejection::UnknownNode)?;
         // A node that cannot follow the catalog, as with a full disk, is as good as dead.
-        if now.time_ns.saturating_sub(pulse.applied_ns) < SILENT_AFTER_NS {
-            node.pulsed_ns = now.uptime_ns;
+        if now.time_ns.saturating_sub(heartbeat.applied_ns) < SILENT_AFTER_NS {
+            node.last_heartbeat_ns = now.uptime_ns;
         }
         node.complaining_since_ns =
-            node.complaining_since_ns.or(Some(now.uptime_ns)).filter(|_| !pulse.cannot_reach.is_empty());
-        node.cannot_reach = pulse.cannot_reach;
-        let Some((seated, standing)) = pulse.work.and_then(|it| Some((self.seated.get_mut(&it.seat)?, it))) else {
+            node.complaining_since_ns.or(Some(now.uptime_ns)).filter(|_| !heartbeat.cannot_reach.is_empty());
+        node.cannot_reach = heartbeat.cannot_reach;
+        let Some((working, standing)) = heartbeat.work.and_then(|it| Some((self.working.get_mut(&it.worker_id)?, it)))
+        else {
             return Ok(());
         };
         let linked_ns = if standing.view == self.view.number { standing.linked_ns } else { i64::MIN };
-        seated.standing = Standing { linked_ns: linked_ns.max(seated.standing.linked_ns), ..standing };
-        let least_ns = self.seated.values().map(|seated| seated.standing.linked_ns).min();
+        working.standing = Standing { linked_ns: linked_ns.max(working.standing.linked_ns), ..standing };
+        let least_ns = self.working.values().map(|working| working.standing.linked_ns).min();
         self.linked_ns = self.linked_ns.max(least_ns.unwrap_or(0));
         Ok(())
     }
@@ -215,22 +219,24 @@ impl Roster {
         if let Some((node, bar)) = decision.barred {
             self.nodes.entry(node).and_modify(|node| node.bar = bar);
         }
-        if decision.unseated.is_empty() && decision.seated.is_empty() && decision.sectors.is_empty() {
+        if decision.dismissed.is_empty() && decision.working.is_empty() && decision.join_partitions.is_empty() {
             return;
         }
-        self.seated.retain(|seat, _| !decision.unseated.contains(seat));
-        for (seat, worker) in decision.seated.iter().cloned() {
-            let standing = Standing { seat, linked_ns: self.linked_ns, ..Standing::default() };
-            self.seated.insert(seat, Seated { worker, standing, next_seal: 0, last_checkpoint: 0, position });
-            self.newest_seat = seat;
+        self.working.retain(|worker_id, _| !decision.dismissed.contains(worker_id));
+        for (worker_id, worker) in decision.working.iter().cloned() {
+            let standing = Standing { worker_id, linked_ns: self.linked_ns, ..Standing::default() };
+            self.working
+                .insert(worker_id, ActiveWorker { worker, standing, next_seal: 0, last_checkpoint: 0, position });
+            self.newest_worker = worker_id;
         }
-        // The others have yet to link what the lost seats had not.
-        if !decision.unseated.is_empty() {
-            self.seated.values_mut().for_each(|seated| seated.standing.linked_ns = self.linked_ns);
+        // The others have yet to link what the lost workers had not.
+        if !decision.dismissed.is_empty() {
+            self.working.values_mut().for_each(|working| working.standing.linked_ns = self.linked_ns);
             self.nodes.values_mut().for_each(|node| node.complaining_since_ns = None);
         }
-        let moves = decision.sectors.iter().map(|&(sector, seat)| (sector.into(), seat));
+        let moves =
+            decision.join_partitions.iter().map(|&(join_partition, worker_id)| (join_partition.into(), worker_id));
         (self.view, self.view_position) =
-            (self.view.next(self.seated.keys().copied().collect(), moves).into(), position);
+            (self.view.next(self.working.keys().copied().collect(), moves).into(), position);
     }
 }

@@ -49,7 +49,7 @@ pub struct Profile {
     /// Its disk has no room for blobs.
     #[serde(default)]
     pub is_full: bool,
-    /// From level 5. It gets no seat and no copies.
+    /// From level 5. It gets no lease and no copies.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_witness: bool,
 }

@@ -16,7 +16,7 @@ use crate::leaps::Leaps;
 use crate::ledger::add_intake;
 use crate::wall_times::WallTimes;
 use crate::write_off::WrittenOff;
-use crate::{Group, Seated, State, Worker};
+use crate::{ActiveWorker, HostPartition, State, Worker};
 
 const LATE_AFTER_NS: i64 = 2 * SECOND_NS;
 const SILENT_AFTER_NS: i64 = 10 * SECOND_NS;
@@ -47,7 +47,7 @@ pub struct HostAccount {
     pub held_calls: Option<CaptureGap>,
 }
 
-/// All hosts' accounts, as of the draft's position in the feed or later.
+/// All hosts' accounts, as of the draft's position in the ingest log or later.
 #[derive(Default)]
 pub struct Intake {
     pub hosts: Vec<HostAccount>,
@@ -55,8 +55,8 @@ pub struct Intake {
     /// At least this many of their spans were pending at that position.
     pub were_pending: u64,
     pub lag: Lag,
-    /// The groups whose books could not be read.
-    pub unknown: BTreeSet<Group>,
+    /// The host partitions whose host states could not be read.
+    pub unknown: BTreeSet<HostPartition>,
     /// The workers that were asked for their accounts and gave no answer.
     pub silent: Vec<NodeId>,
 }
@@ -87,7 +87,7 @@ pub struct DraftStatus {
     sealed: u64,
     withheld: u64,
     written_off: WrittenOff,
-    /// By group.
+    /// By host partition.
     owners: Vec<Option<NodeId>>,
     /// For every host that is known.
     expired: FxHashMap<Name, u64>,
@@ -106,7 +106,7 @@ impl DraftStatus {
         total.pending = total.stored.max(stored).saturating_sub(self.sealed) + self.withheld;
         self.written_off.restore_sealed(&mut total, &mut intake, stored);
         let mut unaccounted_hosts = self.expired.keys().copied().collect::<Vec<_>>();
-        unaccounted_hosts.retain(|&host| intake.unknown.contains(&Group::of(host)));
+        unaccounted_hosts.retain(|&host| intake.unknown.contains(&HostPartition::of(host)));
         unaccounted_hosts.sort_unstable();
         let mut agents: Vec<_> = intake.hosts.into_iter().map(|host| self.agent_status(host)).collect();
         agents.sort_unstable_by_key(|agent| agent.host);
@@ -114,7 +114,7 @@ impl DraftStatus {
         let lag_ms = self.status.lag_ms.max(age_ms(intake.lag.cluster_ns, 0));
         let backlog_ms = self.status.backlog_ms.max(age_ms(intake.lag.backlog_ns, 0));
         let mut status = Status { agents, unaccounted_hosts, lag_ms, backlog_ms, ledger: total, ..self.status };
-        // A node that has just ended keeps its seat for a moment, and a rolling restart waits for `working`.
+        // A node that has just ended keeps its lease for a moment, and a rolling restart waits for `working`.
         let silent = status.nodes.iter_mut().filter(|node| intake.silent.contains(&NodeId(node.id)));
         silent.for_each(|node| node.state = NodeState::Down);
         status.nodes.iter_mut().for_each(|node| node.hosts = hosts_by_node.get(&Some(node.id)).copied().unwrap_or(0));
@@ -150,7 +150,7 @@ impl DraftStatus {
         ledger.expired = self.expired.get(&host).map_or(0, |&expired| expired.min(ledger.stored));
         let sealed = ledger.in_traces.max(ledger.expired);
         (ledger.in_traces, ledger.pending) = (sealed - ledger.expired, ledger.stored - sealed);
-        let (node, ahead_ns) = (self.owners[Group::of(host).index()], self.time_ns - self.status.now_ns);
+        let (node, ahead_ns) = (self.owners[HostPartition::of(host).index()], self.time_ns - self.status.now_ns);
         let (heard_ns, lag_ms) = (heard_ns - ahead_ns, age_ms(self.time_ns, watermark_ns));
         let [gaps, losses, long_requests] =
             [gaps, losses, long_requests].map(|periods| self.wall_times.of(&periods, ahead_ns));
@@ -193,7 +193,7 @@ impl State {
             unaccounted_hosts: Vec::new(),
             lag_ms: if self.is_fleet_cut_off() { 0 } else { backlog_ms },
             backlog_ms,
-            present_since_ns: self.slice().map(|slice| slice.from_ns - ahead_ns),
+            present_since_ns: self.live_window().map(|live_window| live_window.from_ns - ahead_ns),
             ledger: Ledger { in_traces: totals.spans, expired: totals.spans_expired, ..self.hosts.forgotten.clone() },
             retention: self.retention_status(members),
             level: self.settings.level(),
@@ -206,7 +206,7 @@ impl State {
         };
         DraftStatus {
             status,
-            position: self.feed.end(),
+            position: self.ingest_log.end(),
             workers: self.shown_as_working(),
             time_ns: self.now.time_ns,
             leaps: self.leaps.clone(),
@@ -214,7 +214,7 @@ impl State {
             sealed: self.sealed,
             withheld: self.withheld.spans(),
             written_off: self.written_off,
-            owners: self.groups.iter().map(|(_, it)| Some(self.roster.worker(it.owner)?.node)).collect(),
+            owners: self.host_partitions.iter().map(|(_, it)| Some(self.roster.worker(it.owner)?.node)).collect(),
             expired: self.hosts.iter().map(|(name, host)| (name, host.expired)).collect(),
         }
     }
@@ -224,17 +224,17 @@ impl State {
         let idle = self.of_idle_release().into_iter().filter_map(|node| {
             let known = &self.roster.nodes()[&node];
             let worker = Worker { node, incarnation: known.incarnation, address: known.address.clone() };
-            self.roster.seat_of(node, known.incarnation).is_none().then_some(worker)
+            self.roster.worker_of(node, known.incarnation).is_none().then_some(worker)
         });
         self.roster.workers().map(|(_, worker)| worker.clone()).chain(idle).collect()
     }
 
     fn node_status(&self, member: &Member, leader: Option<NodeId>, blob_bytes: &BTreeMap<NodeId, u64>) -> NodeStatus {
         let (node, witness) = (self.roster.nodes().get(&member.id), self.settings.is_witness(member.id));
-        let seated = self.roster.seated().find(|(_, seated)| seated.worker.node == member.id);
+        let working = self.roster.working().find(|(_, working)| working.worker.node == member.id);
         let state = match node.filter(|_| self.roster.is_alive(member.id, self.now)) {
             None => NodeState::Down,
-            Some(_) if seated.is_some() || witness => NodeState::Working,
+            Some(_) if working.is_some() || witness => NodeState::Working,
             Some(node) if node.draining => NodeState::Draining,
             // It takes shipments, keeps copies and answers, and a rolling restart waits for this state.
             Some(_) if self.of_idle_release().contains(&member.id) => NodeState::Working,
@@ -251,14 +251,15 @@ impl State {
             voter: member.voter,
             witness,
             hosts: 0,
-            lag_ms: seated.map_or(0, |(_, Seated { standing, .. })| {
+            lag_ms: working.map_or(0, |(_, ActiveWorker { standing, .. })| {
                 age_ms(self.now.time_ns, standing.linked_ns).max(age_ms(standing.main.delay_ns, 0))
             }),
             blob_bytes: blob_bytes.get(&member.id).copied().unwrap_or(0),
         }
     }
 
-    /// Witnesses are left out. Members that have not yet sent a pulse count as down, but for a restore, in which none sends any.
+    /// Witnesses are left out. Members that have not yet sent a heartbeat count as down, but for a restore, in which
+    /// none sends any.
     pub(crate) fn peers(&self, members: &[Member]) -> Vec<Peer> {
         let peer = |member: &Member| Peer {
             id: member.id,

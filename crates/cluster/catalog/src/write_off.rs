@@ -10,11 +10,11 @@ use crate::ledger::{MISSING, WRITTEN_OFF, add_count, take_count};
 use crate::migration::Released;
 use crate::{Holding, Intake, Rejection, State};
 
-/// A checkpoint with no copy left keeps its hosts waiting and the whole feed on the disks. Packs and traces can nearly
-/// replace it, so it is waited for only this long, in case a node that was taken for dead brings it back.
+/// A checkpoint with no copy left keeps its hosts waiting and the whole ingest log on the disks. Log objects and traces
+/// can nearly replace it, so it is waited for only this long, in case a node that was taken for dead brings it back.
 const CHECKPOINT_WAIT_NS: i64 = 600 * SECOND_NS;
-/// A group whose spans are all in packs or traces too loses only what can be worked out again. An owner that is alive has
-/// written its next checkpoint by then, and an operator who has just lost disks has had a look.
+/// A host partition whose spans are all in log objects or traces too loses only what can be worked out again. An owner
+/// that is alive has written its next checkpoint by then, and an operator who has just lost disks has had a look.
 const REPLACEABLE_WAIT_NS: i64 = 45 * SECOND_NS;
 
 /// In spans. Which hosts they came from was known only to the lost blobs.
@@ -45,7 +45,7 @@ impl WrittenOff {
         let mut unexplained = stored.saturating_sub(total.stored);
         let unproven = hosts.iter().filter_map(|host| host.unproven).sum();
         let others = hosts.iter().map(|host| counted_as_lost(&host.ledger)).sum::<u64>().saturating_sub(unproven);
-        // Hosts whose books cannot be read have sealed spans too.
+        // Hosts whose host states cannot be read have sealed spans too.
         let sealed = if unknown.is_empty() { unexplained } else { unexplained.min(unproven) };
         hosts.iter_mut().for_each(|it| restore_to_host(&mut it.ledger, it.unproven, [unproven, others], sealed));
         for (reason, most) in [(MISSING, unproven), (WRITTEN_OFF, u64::MAX), (MISSING, u64::MAX)] {
@@ -86,7 +86,7 @@ impl State {
     /// Returns how many spans of traces were given up.
     pub(crate) fn write_off(&mut self) -> Result<u64, Rejection> {
         self.trim();
-        let needed = self.feed.blobs().chain(self.checkpoints.iter().copied());
+        let needed = self.ingest_log.blobs().chain(self.checkpoints.iter().copied());
         let needed = needed.chain(self.released.iter().flat_map(Released::blobs));
         let lost: Vec<BlobId> = needed.filter(|&blob| self.blobs.is_lost(blob)).collect();
         let spans = self.write_off_segments().or(self.parcels.write_off(&mut self.blobs).then_some(0));
@@ -95,8 +95,8 @@ impl State {
     }
 
     fn write_off_blob(&mut self, blob: BlobId) {
-        self.feed.write_off(blob);
-        self.groups.write_off(|holding| holding.needs(blob), self.now);
+        self.ingest_log.write_off(blob);
+        self.host_partitions.write_off(|holding| holding.needs(blob), self.now);
         self.blobs.release(blob);
         self.written_off.has_pending_spans = true;
     }
@@ -104,22 +104,23 @@ impl State {
     /// Only where that gives up no span of which a copy is left, as it would during a loan.
     pub(crate) fn replace_lost_checkpoints(&mut self) {
         let is_older = |holding: &Holding, wait_ns: i64| {
-            let entry = self.feed.get(holding.resume.packs_position).filter(|_| holding.lenders.is_empty());
+            let entry = self.ingest_log.get(holding.resume.log_objects_position).filter(|_| holding.lenders.is_empty());
             entry.is_some_and(|it| self.now.uptime_ns - it.at.uptime_ns > wait_ns)
         };
         let lost = Vec::from_iter(self.checkpoints.iter().copied().filter(|&blob| self.blobs.is_lost(blob)));
-        let is_overdue =
-            |&blob: &BlobId| self.groups.iter().all(|(_, it)| !it.needs(blob) || is_older(it, CHECKPOINT_WAIT_NS));
+        let is_overdue = |&blob: &BlobId| {
+            self.host_partitions.iter().all(|(_, it)| !it.needs(blob) || is_older(it, CHECKPOINT_WAIT_NS))
+        };
         let overdue = Vec::from_iter(lost.iter().copied().filter(is_overdue));
-        // Without some of those packs or traces it would give spans up.
+        // Without some of those log objects or traces it would give spans up.
         if lost.len() > overdue.len() && self.blobs.lost(BlobId::default()).all(|(blob, _)| lost.contains(&blob)) {
             let is_replaced = |holding: &Holding| {
                 holding.resume.is_replaceable
                     && lost.iter().any(|&it| holding.needs(it))
                     && is_older(holding, REPLACEABLE_WAIT_NS)
             };
-            self.written_off.has_pending_spans |= self.groups.iter().any(|(_, holding)| is_replaced(holding));
-            self.groups.write_off(is_replaced, self.now);
+            self.written_off.has_pending_spans |= self.host_partitions.iter().any(|(_, holding)| is_replaced(holding));
+            self.host_partitions.write_off(is_replaced, self.now);
         }
         overdue.into_iter().for_each(|blob| self.write_off_blob(blob));
     }

@@ -11,10 +11,10 @@ use tokio::time::timeout;
 
 use crate::joining::membership_entry;
 use crate::node::Node;
-use crate::state::{Books, Image};
+use crate::state::{Bookkeeping, Image};
 use crate::storage::Record;
 use crate::survey::Survey;
-use crate::types::{Identity, Seat, Vote};
+use crate::types::{Identity, MemberInfo, Vote};
 
 const ORDER_LIMIT: Duration = Duration::from_secs(20);
 
@@ -55,7 +55,11 @@ impl Node {
     }
 
     /// Founds the cluster if that has been ordered, and otherwise says what the node waits for.
-    pub async fn found_if_ordered(self: &Arc<Self>, seat: &Seat, survey: &Survey) -> Result<Identity, String> {
+    pub async fn found_if_ordered(
+        self: &Arc<Self>,
+        member_info: &MemberInfo,
+        survey: &Survey,
+    ) -> Result<Identity, String> {
         *self.founding_check.lock() = self.check_all_are_new(&self.config.founders, survey);
         let order = self.founding.lock().take().filter(|order| !order.done.is_closed());
         let mut founders = self.config.founders.clone();
@@ -69,7 +73,7 @@ impl Node {
         match (order, check) {
             (Some(Founding { backup, done }), Ok(())) => {
                 *self.founders.lock() = founders;
-                let identity = self.found(seat, backup).await;
+                let identity = self.found(member_info, backup).await;
                 let _ = done.send(Ok(()));
                 Ok(identity)
             }
@@ -86,7 +90,8 @@ impl Node {
 
     /// A backup's members. On one of them, also the founders that run again, since they may take themselves for the first.
     pub async fn former_members(self: &Arc<Self>, backup: &Image) -> Vec<String> {
-        let mut former = Vec::from_iter(backup.books.membership.nodes().map(|(_, seat)| seat.address.clone()));
+        let mut former =
+            Vec::from_iter(backup.bookkeeping.membership.nodes().map(|(_, member_info)| member_info.address.clone()));
         if former.contains(&self.config.address) {
             let others = self.config.founders.iter().filter(|founder| !former.contains(founder)).cloned().collect();
             former.extend(self.survey(others, false).await.answers.into_keys());
@@ -112,20 +117,23 @@ impl Node {
     }
 
     /// A restored cluster gets a number and node ids of its own, so no disk of the old one can pass for a member's.
-    async fn found(&self, seat: &Seat, backup: Option<Image>) -> Identity {
-        let last_id = backup.as_ref().and_then(|image| image.books.ids_used.last()).map_or(0, |id| id.0);
+    async fn found(&self, member_info: &MemberInfo, backup: Option<Image>) -> Identity {
+        let last_id = backup.as_ref().and_then(|image| image.bookkeeping.ids_used.last()).map_or(0, |id| id.0);
         let cluster = self.config.cluster_number(self.platform.machine.random());
-        let identity = Identity { cluster, id: NodeId(last_id + 1), ticket: seat.ticket };
-        let entry = membership_entry(Vote::new(0, identity.id), 0, &[(identity.id, seat.clone())], 1);
+        let identity = Identity { cluster, id: NodeId(last_id + 1), ticket: member_info.ticket };
+        let entry = membership_entry(Vote::new(0, identity.id), 0, &[(identity.id, member_info.clone())], 1);
         tracing::info!(from_backup = backup.is_some(), "founding a new cluster");
         self.machine.reset(identity.ticket).await;
         let first = match backup {
             None => Record::Entry(entry),
-            Some(Image { books: Books { applied, ids_used, voters_most, .. }, state }) => {
+            Some(Image { bookkeeping: Bookkeeping { applied, ids_used, voters_most, .. }, state }) => {
                 // The last node of a larger cluster must not take itself for one whose founders are yet to join.
                 let is_last = self.founders.lock().len() == 1 && self.config.founders.len() > 1;
                 let voters_most = if is_last { voters_most } else { 0 };
-                let mut image = Image { books: Books { applied, ids_used, voters_most, ..Books::default() }, state };
+                let mut image = Image {
+                    bookkeeping: Bookkeeping { applied, ids_used, voters_most, ..Bookkeeping::default() },
+                    state,
+                };
                 image.apply(&entry).expect("a membership holds no command");
                 self.machine.begin_with(image).await;
                 Record::Purge(entry.log_id)

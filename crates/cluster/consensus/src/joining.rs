@@ -17,7 +17,7 @@ use crate::node::{Node, RETRY_PAUSE};
 use crate::session::Session;
 use crate::storage::Record;
 use crate::survey::Survey;
-use crate::types::{Entry, Identity, LogId, Membership, Seat, Vote};
+use crate::types::{Entry, Identity, LogId, MemberInfo, Membership, Vote};
 use crate::{NotFounded, Unavailable};
 
 const ADMIT_LIMIT: Duration = Duration::from_secs(2);
@@ -34,9 +34,9 @@ impl Node {
         if self.config.founders.first() == Some(&self.config.address) {
             self.listen_for_members().await;
         }
-        let seat = Seat { address: self.config.address.clone(), ticket: self.platform.machine.random() };
+        let member_info = MemberInfo { address: self.config.address.clone(), ticket: self.platform.machine.random() };
         loop {
-            match self.find_identity(&seat).await {
+            match self.find_identity(&member_info).await {
                 Ok(identity) => return identity,
                 Err(reason) => {
                     self.wait_because(loss.iter().fold(reason, |reason, loss| format!("{loss}, and {reason}")))
@@ -52,7 +52,7 @@ impl Node {
 
     /// The call alone tells an empty node there that the cluster exists, and where.
     pub fn call_absent_founders(self: &Arc<Self>, membership: &Membership) {
-        let is_absent = |founder: &&String| membership.nodes().all(|(_, seat)| seat.address != **founder);
+        let is_absent = |founder: &&String| membership.nodes().all(|(_, member_info)| member_info.address != **founder);
         for founder in self.founders.lock().iter().filter(is_absent) {
             let (node, founder, request) = (self.clone(), founder.clone(), Request::Standing { with_history: false });
             self.spawn(async move { drop(node.ask::<Standing>(&founder, None, request, ADMIT_LIMIT).await) });
@@ -79,7 +79,7 @@ impl Node {
         )
     }
 
-    async fn find_identity(self: &Arc<Self>, seat: &Seat) -> Result<Identity, String> {
+    async fn find_identity(self: &Arc<Self>, member_info: &MemberInfo) -> Result<Identity, String> {
         let sample = self.sample_of_founders();
         let mut survey = match sample.clone() {
             Some(sample) => self.survey(sample, true).await,
@@ -89,13 +89,14 @@ impl Node {
         let Some(leader) = self.find_leader(&survey).await else {
             return match sample {
                 Some(_) => Err(AWAITS_ORDER.into()),
-                None => self.found_if_ordered(seat, &survey).await,
+                None => self.found_if_ordered(member_info, &survey).await,
             };
         };
         *self.founding_check.lock() = Err(NotFounded::Exists(leader.clone()));
         let founders = &self.config.founders;
-        let wanted = founders.iter().position(|founder| *founder == seat.address).map(|at| NodeId(at as u64 + 1));
-        let request = Request::Admit { seat: seat.clone(), wanted, founders: founders.len() as u64 };
+        let wanted =
+            founders.iter().position(|founder| *founder == member_info.address).map(|at| NodeId(at as u64 + 1));
+        let request = Request::Admit { member_info: member_info.clone(), wanted, founders: founders.len() as u64 };
         let admitted = self.ask::<Identity>(&leader, None, request, ADMIT_LIMIT).await;
         let identity = admitted.map_err(|cause| format!("the leader has not admitted it: {cause}"))?;
         self.wait_because("it is writing its new identity to its disk");
@@ -112,7 +113,9 @@ impl Node {
             leaders.max_by_key(|(_, standing)| term(&standing.history)).map(|(address, _)| address.clone())
         };
         let histories = survey.answers.values().filter_map(|standing| standing.history.as_ref());
-        let members = histories.flat_map(|history| history.membership.nodes()).map(|(_, seat)| seat.address.clone());
+        let members = histories
+            .flat_map(|history| history.membership.nodes())
+            .map(|(_, member_info)| member_info.address.clone());
         match (leader_in(survey), members.collect()) {
             (None, members) => leader_in(&self.survey(members, true).await),
             (leader, _) => leader,
@@ -120,11 +123,16 @@ impl Node {
     }
 }
 
-/// A membership that no leader has proposed, in which the first seats vote.
-pub(crate) fn membership_entry(author: Vote, index: u64, seats: &[(NodeId, Seat)], voters: usize) -> Entry {
-    let voters = seats.iter().take(voters).map(|(id, _)| *id).collect();
-    let seats = std::collections::BTreeMap::from_iter(seats.iter().cloned());
-    let membership = openraft::Membership::new(vec![voters], seats).expect("each voter has a seat");
+/// A membership that no leader has proposed, in which the first members vote.
+pub(crate) fn membership_entry(
+    author: Vote,
+    index: u64,
+    member_infos: &[(NodeId, MemberInfo)],
+    voters: usize,
+) -> Entry {
+    let voters = member_infos.iter().take(voters).map(|(id, _)| *id).collect();
+    let member_infos = std::collections::BTreeMap::from_iter(member_infos.iter().cloned());
+    let membership = openraft::Membership::new(vec![voters], member_infos).expect("each voter has a member");
     Entry { log_id: LogId::new(author.leader_id, index), payload: EntryPayload::Membership(membership) }
 }
 
@@ -132,25 +140,28 @@ impl Session {
     pub async fn admit(
         &self,
         node: &Arc<Node>,
-        seat: Seat,
+        member_info: MemberInfo,
         wanted: Option<NodeId>,
         founders: u64,
     ) -> Result<Identity, Unavailable> {
         // Copies and votes would wait for a member that can call out but cannot be called.
-        if let Some(silence) = node.survey([seat.address.clone()].into(), false).await.failures.get(&seat.address) {
-            return Err(Unavailable::because(format!("it gets no answer from {}: {silence}", seat.address)));
+        if let Some(silence) =
+            node.survey([member_info.address.clone()].into(), false).await.failures.get(&member_info.address)
+        {
+            return Err(Unavailable::because(format!("it gets no answer from {}: {silence}", member_info.address)));
         }
         let _changing = self.changing.lock().await;
         node.machine.wait_until_applied(self.read_index().await?).await;
-        let (known, used) = node.machine.read(|image| (image.books.membership.clone(), image.books.ids_used.clone()));
-        let identity = |id| Identity { id, ticket: seat.ticket, ..self.identity };
-        if let Some((id, _)) = known.nodes().find(|(_, taken)| **taken == seat) {
+        let (known, used) =
+            node.machine.read(|image| (image.bookkeeping.membership.clone(), image.bookkeeping.ids_used.clone()));
+        let identity = |id| Identity { id, ticket: member_info.ticket, ..self.identity };
+        if let Some((id, _)) = known.nodes().find(|(_, taken)| **taken == member_info) {
             return Ok(identity(*id));
         }
         let next = NodeId(used.last().map_or(0, |id| id.0).max(founders) + 1);
         let id = wanted.filter(|id| !used.contains(id)).unwrap_or(next);
-        self.change(&known, ChangeMembers::AddNodes([(id, seat.clone())].into())).await?;
-        tracing::info!(%id, address = seat.address, "admitted a node");
+        self.change(&known, ChangeMembers::AddNodes([(id, member_info.clone())].into())).await?;
+        tracing::info!(%id, address = member_info.address, "admitted a node");
         Ok(identity(id))
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Lineage {
 
 impl Node {
     pub fn lineage(&self) -> Lineage {
-        let applied = self.machine.read(|image| image.books.last);
+        let applied = self.machine.read(|image| image.bookkeeping.last);
         let entries = self.log.read(|log| {
             let timed = log.entries.values().map(|entry| match &entry.payload {
                 EntryPayload::Normal(commands) => (entry.log_id, Some(commands.time_ns)),

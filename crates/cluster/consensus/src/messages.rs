@@ -8,7 +8,7 @@ use reqpath_platform::{NodeId, tagged};
 use serde::{Deserialize, Serialize};
 
 use crate::lineage::Lineage;
-use crate::types::{Identity, LogId, Membership, Seat, SnapshotMeta, Types, Vote};
+use crate::types::{Identity, LogId, MemberInfo, Membership, SnapshotMeta, Types, Vote};
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {
     tagged::encode(message).into()
@@ -31,11 +31,12 @@ pub(crate) enum Request {
     },
     /// Asks the leader for an [`Identity`]. A founder would like its place in the list as its id.
     Admit {
-        seat: Seat,
+        #[serde(rename = "seat")]
+        member_info: MemberInfo,
         wanted: Option<NodeId>,
         founders: u64,
     },
-    /// Asks the leader to commit an entry now. Gives its [`Floor`], or `None` to a node that has no seat.
+    /// Asks the leader to commit an entry now. Gives its [`Floor`], or `None` to a node that has no member.
     Refresh,
     /// Gives a [`Written`], or `None` if the node does not lead and so did nothing.
     Propose(Vec<Bytes>),
@@ -44,7 +45,8 @@ pub(crate) enum Request {
     Remove(NodeId),
     /// The operator's override: go on with these nodes alone, in a term far above this one.
     TakeOver {
-        seats: Vec<(NodeId, Seat)>,
+        #[serde(rename = "seats")]
+        member_infos: Vec<(NodeId, MemberInfo)>,
         term: u64,
     },
     Raft(RaftRequest),

@@ -23,7 +23,7 @@ use crate::node::{End, Node, RETRY_PAUSE};
 use crate::session::Session;
 use crate::survey::Survey;
 use crate::takeover::follows_override;
-use crate::types::{Identity, Seat};
+use crate::types::{Identity, MemberInfo};
 use crate::voters::{settled_voters, voters_for};
 use crate::{Config, Unavailable};
 
@@ -46,9 +46,9 @@ impl Node {
             let mut survey = self.survey_widely(newly_known).await;
             self.review_detour(&mut survey, true).await;
             let members = survey.best_history().into_iter().flat_map(|(_, best)| best.membership.nodes());
-            newly_known = members.map(|(_, seat)| seat.address.clone()).collect();
+            newly_known = members.map(|(_, member_info)| member_info.address.clone()).collect();
             if let Some(session) = self.try_to_recover(identity, is_current, &lineage, &survey).await? {
-                self.log.trust_from(self.machine.read(|image| image.books.last));
+                self.log.trust_from(self.machine.read(|image| image.bookkeeping.last));
                 session.has_recovered.store(true, Relaxed);
                 return Ok(session);
             }
@@ -114,9 +114,9 @@ impl Node {
         Ok(None)
     }
 
-    /// A copy of this node's disk takes its seat's address if it misses this node once.
-    pub async fn reclaim_address(self: &Arc<Self>, seat: &Seat) {
-        if seat.address != self.config.address {
+    /// A copy of this node's disk takes its member's address if it misses this node once.
+    pub async fn reclaim_address(self: &Arc<Self>, member_info: &MemberInfo) {
+        if member_info.address != self.config.address {
             drop(self.ask_leader::<Option<Floor>>(Request::Refresh, REFRESH_LIMIT).await);
         }
     }
@@ -136,7 +136,8 @@ impl Node {
         let (membership, address) = (self.history().membership, &self.config.address);
         let origin = Config::origin_of(identity.cluster);
         let fits_file = self.config.origin.map(|told| told == origin).unwrap_or_else(|| {
-            let has_joined_here = membership.nodes().all(|(id, seat)| *id != NodeId(1) && seat.address == *address);
+            let has_joined_here =
+                membership.nodes().all(|(id, member_info)| *id != NodeId(1) && member_info.address == *address);
             founders.first() == Some(address) || has_joined_here
         });
         if membership.nodes().count() == 1 && !fits_file && survey.members().all(|(id, ..)| id == identity.id) {
@@ -162,7 +163,7 @@ impl Node {
             *voters_most < self.config.voters_at_founding() && !has_served && !follows_override(floor.log);
         let needed =
             membership.nodes().filter(|(id, _)| is_growing || membership.voter_ids().any(|voter| voter == **id));
-        let unheard = needed.filter(|(id, _)| survey.of(**id).is_none()).map(|(_, seat)| &seat.address);
+        let unheard = needed.filter(|(id, _)| survey.of(**id).is_none()).map(|(_, member_info)| &member_info.address);
         let founders = self.founders.lock().clone();
         let founders = founders.iter().filter(|_| is_founding);
         let silent = std::collections::BTreeSet::from_iter(unheard.chain(founders).filter_map(|at| survey.silence(at)));
@@ -187,15 +188,18 @@ impl Session {
     ) -> Result<Option<Floor>, Unavailable> {
         let fresh = self.raft.write_blank().await.map_err(Unavailable::because)?.log_id;
         let membership = self.membership();
-        let Some(seat) = membership.get_node(&member.id).filter(|seat| seat.ticket == member.ticket) else {
+        let Some(member_info) =
+            membership.get_node(&member.id).filter(|member_info| member_info.ticket == member.ticket)
+        else {
             let is_committed = *membership.log_id() < Some(fresh);
             return if is_committed { Ok(None) } else { Err(Unavailable::because("the membership is changing")) };
         };
-        if seat.address != address {
-            if let Some(twin) = node.find_twin(member, &node.survey([seat.address.clone()].into(), false).await) {
+        if member_info.address != address {
+            if let Some(twin) = node.find_twin(member, &node.survey([member_info.address.clone()].into(), false).await)
+            {
                 return Err(Unavailable::because(format!("{twin} runs on a copy of the same disk")));
             }
-            let moved = [(member.id, Seat { address, ticket: member.ticket })];
+            let moved = [(member.id, MemberInfo { address, ticket: member.ticket })];
             self.change(&membership, ChangeMembers::SetNodes(moved.into())).await?;
         }
         Ok(Some(Floor { vote: None, log: Some(fresh) }))

@@ -39,8 +39,8 @@ pub(crate) fn take_out_commands(request: &mut AppendEntriesRequest<Types>) -> bo
 impl Node {
     pub fn relay_for(&self, member: NodeId) -> Option<NodeId> {
         self.machine.read(|image| {
-            let ids = || image.books.membership.nodes().map(|(&id, _)| id);
-            let is_voter = image.books.membership.voter_ids().any(|voter| voter == member);
+            let ids = || image.bookkeeping.membership.nodes().map(|(&id, _)| id);
+            let is_voter = image.bookkeeping.membership.voter_ids().any(|voter| voter == member);
             ids().nth(DIRECT_MEMBERS_MAX).filter(|_| !is_voter)?;
             let place = ids().position(|id| id == member)?;
             ids().nth(place - place % GROUP_MEMBERS).filter(|&relay| relay != member)
@@ -52,8 +52,8 @@ impl Node {
         request: &mut AppendEntriesRequest<Types>,
         relay: NodeId,
     ) -> Result<(), Unavailable> {
-        let seat = self.machine.read(|image| image.books.membership.get_node(&relay).cloned());
-        let address = self.address_of(relay, &seat.ok_or_else(|| Unavailable::because("the relay is unknown"))?);
+        let member_info = self.machine.read(|image| image.bookkeeping.membership.get_node(&relay).cloned());
+        let address = self.address_of(relay, &member_info.ok_or_else(|| Unavailable::because("the relay is unknown"))?);
         let (log_ids, places): (Vec<_>, Vec<_>) = request.entries.iter_mut().filter_map(commands_of).unzip();
         let found: Vec<Vec<Bytes>> = self.ask(&address, Some(relay), Request::Commands(log_ids), ANSWER_LIMIT).await?;
         if found.len() != places.len() {

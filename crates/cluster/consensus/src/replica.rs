@@ -209,7 +209,7 @@ impl<S: State> Replica<S> {
 
     /// Of the same moment as [`read`](Self::read) sees. See [`Applied::ahead_ns`].
     pub fn ahead_ns(&self) -> i64 {
-        self.node.machine.read(|image| image.books.applied.ahead_ns)
+        self.node.machine.read(|image| image.bookkeeping.applied.ahead_ns)
     }
 
     /// Cluster time. One voter's clock cannot move it, given three voters, and no clocks can turn it back.
@@ -230,14 +230,16 @@ impl<S: State> Replica<S> {
 
     /// For a moment after a node returns with an empty disk, its old and new ids are both listed.
     pub fn members(&self) -> Vec<Member> {
-        let membership = self.node.machine.read(|image| image.books.membership.clone());
+        let membership = self.node.machine.read(|image| image.bookkeeping.membership.clone());
         let is_voter = |id| membership.voter_ids().any(|voter| voter == id);
-        let seats = membership.nodes();
-        seats.map(|(&id, seat)| Member { id, address: seat.address.clone(), voter: is_voter(id) }).collect()
+        let member_infos = membership.nodes();
+        member_infos
+            .map(|(&id, member_info)| Member { id, address: member_info.address.clone(), voter: is_voter(id) })
+            .collect()
     }
 
     pub fn was_removed(&self, id: NodeId) -> bool {
-        self.node.machine.read(|image| image.books.is_removed(id))
+        self.node.machine.read(|image| image.bookkeeping.is_removed(id))
     }
 
     /// The last leader that this replica heard of.

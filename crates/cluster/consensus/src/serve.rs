@@ -36,7 +36,7 @@ impl Node {
         let Envelope { from, from_address, to, request } = envelope;
         let own = self.identity();
         let colleague = from.filter(|from| own.is_some_and(|own| own.cluster == from.cluster));
-        let is_removed = colleague.is_some_and(|from| self.machine.read(|image| image.books.is_removed(from.id)));
+        let is_removed = colleague.is_some_and(|from| self.machine.read(|image| image.bookkeeping.is_removed(from.id)));
         // A node without an identity notes its callers too: they show that a cluster already counts on its address.
         let caller = if own.is_some() { colleague } else { from };
         // A member that still answers where it was has not moved: the caller runs on a copy of its disk.
@@ -53,16 +53,16 @@ impl Node {
             (Request::Standing { with_history }, _) => encode(&self.standing(with_history, is_removed)),
             (Request::Probe(_), _) => encode(&self.standing(false, is_removed)),
             (Request::ToLeader { envelope, limit }, _) => self.forward_to_leader(envelope, limit).await?,
-            (Request::Admit { seat, wanted, founders }, _) => {
-                encode(&self.session()?.admit(&self, seat, wanted, founders).await?)
+            (Request::Admit { member_info, wanted, founders }, _) => {
+                encode(&self.session()?.admit(&self, member_info, wanted, founders).await?)
             }
             (_, Err(refusal)) => return Err(Unavailable::because(refusal)),
             (Request::Refresh, Ok(member)) => encode(&self.session()?.refresh(&self, member, from_address).await?),
             (Request::Propose(commands), _) => encode(&self.write_as_leader(commands).await?),
             (Request::ReadIndex, _) => encode(&self.read_index().await.ok()),
             (Request::Remove(id), _) => encode(&self.session()?.remove(&self, id).await?),
-            (Request::TakeOver { seats, term }, _) => {
-                self.takeover.send_replace(Some(Takeover { seats, term }));
+            (Request::TakeOver { member_infos, term }, _) => {
+                self.takeover.send_replace(Some(Takeover { member_infos, term }));
                 encode(&())
             }
             (Request::Relayed(mut request, relay), _) => {

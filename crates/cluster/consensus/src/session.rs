@@ -21,7 +21,7 @@ use crate::steward::Steward;
 use crate::storage::Record;
 use crate::takeover::follows_override;
 use crate::transport::{IncomingSnapshot, Peers};
-use crate::types::{Entry, Identity, LogId, Membership, Raft, Seat, Types, Vote};
+use crate::types::{Entry, Identity, LogId, MemberInfo, Membership, Raft, Types, Vote};
 use crate::voters::{settled_voters, voters_for};
 
 pub(crate) const SURVEY_PAUSE: Duration = Duration::from_millis(500);
@@ -84,7 +84,8 @@ impl Node {
         let voters: Vec<_> = membership.voter_ids().collect();
         let asks_all = voters.contains(&session.identity.id) || self.reaches_no_voter(&voters);
         let asked = membership.nodes().filter(|(id, _)| asks_all || voters.contains(id));
-        let mut survey = self.survey(asked.map(|(id, seat)| self.address_of(*id, seat)).collect(), false).await;
+        let mut survey =
+            self.survey(asked.map(|(id, member_info)| self.address_of(*id, member_info)).collect(), false).await;
         if survey.says_removed() {
             return Err(if self.was_taken_for_dead(&survey, &voters) { End::Abandoned } else { End::Removed });
         }
@@ -100,8 +101,8 @@ impl Node {
             self.machine.clock().settle(&voters);
             self.open_for_service();
         }
-        if let Some(seat) = membership.get_node(&session.identity.id) {
-            self.reclaim_address(seat).await;
+        if let Some(member_info) = membership.get_node(&session.identity.id) {
+            self.reclaim_address(member_info).await;
         }
         if session.raft.is_leader() {
             self.call_absent_founders(&membership);
@@ -120,16 +121,18 @@ impl Node {
     /// Proof that the founding is over: `founders` grows with the cluster, and may name more nodes than that needed.
     pub fn has_commands(&self) -> bool {
         let is_normal = |entry: &Entry| matches!(entry.payload, EntryPayload::Normal(_));
-        self.machine.read(|image| image.books.applied.index > 0)
+        self.machine.read(|image| image.bookkeeping.applied.index > 0)
             || self.log.read(|log| log.entries.values().any(is_normal))
     }
 
     /// Commands wait for the founders, so that none is ever acknowledged by fewer voters than were asked for. And a
     /// node waits to inherit its predecessor's vote, so that once it is ready the cluster can lose another.
     fn check_seated(&self, id: NodeId, surveyed: &Membership) -> Result<(), &'static str> {
-        let (applied, voters_most, last) =
-            self.machine.read(|Image { books, .. }| (books.membership.clone(), books.voters_most, books.last));
-        let has_predecessor = applied.nodes().any(|(other, seat)| *other != id && seat.address == self.config.address);
+        let (applied, voters_most, last) = self.machine.read(|Image { bookkeeping, .. }| {
+            (bookkeeping.membership.clone(), bookkeeping.voters_most, bookkeeping.last)
+        });
+        let has_predecessor =
+            applied.nodes().any(|(other, member_info)| *other != id && member_info.address == self.config.address);
         let is_vote_due = !applied.voter_ids().any(|voter| voter == id)
             && settled_voters(&applied) < voters_for(applied.nodes().count());
         if voters_most < self.config.voters_at_founding() && !self.has_commands() && !follows_override(last) {
@@ -234,7 +237,7 @@ impl Session {
     pub async fn change(
         &self,
         from: &Membership,
-        change: ChangeMembers<NodeId, Seat>,
+        change: ChangeMembers<NodeId, MemberInfo>,
     ) -> Result<Membership, Unavailable> {
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *from.log_id() };
         let changed = self.raft.change_membership_if(change, true, [unchanged]).await.map_err(Unavailable::because)?;

@@ -1,4 +1,4 @@
-//! The user's state machine, and our own books beside it.
+//! The user's state machine, and our own bookkeeping beside it.
 
 use std::any::Any;
 use std::collections::BTreeSet;
@@ -78,7 +78,7 @@ pub(crate) trait Opaque: Any + Send + Sync {
     fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> Result<Bytes, Unreadable>;
     fn before_clocks_change(&mut self, at: Applied);
     fn after_unmeasured_outage(&mut self, at: Applied);
-    fn encode_with(&self, books: &Books) -> Vec<u8>;
+    fn encode_with(&self, bookkeeping: &Bookkeeping) -> Vec<u8>;
 }
 
 impl<S: State> Opaque for S {
@@ -96,27 +96,27 @@ impl<S: State> Opaque for S {
         State::after_unmeasured_outage(self, at);
     }
 
-    fn encode_with(&self, books: &Books) -> Vec<u8> {
-        tagged::encode_compressed(&(books, (self, books.applied.ahead_ns)))
+    fn encode_with(&self, bookkeeping: &Bookkeeping) -> Vec<u8> {
+        tagged::encode_compressed(&(bookkeeping, (self, bookkeeping.applied.ahead_ns)))
     }
 }
 
 fn decode<S: State>(bytes: &[u8]) -> Result<Image, Unreadable> {
-    let (mut books, (state, ahead_ns)): (Books, (S, i64)) = if tagged::is_tagged(bytes) {
+    let (mut bookkeeping, (state, ahead_ns)): (Bookkeeping, (S, i64)) = if tagged::is_tagged(bytes) {
         tagged::decode(bytes)?
     } else {
-        let (books, rest) = postcard::take_from_bytes(bytes).map_err(Unreadable::because)?;
-        (books, S::read_first_form(rest)?)
+        let (bookkeeping, rest) = postcard::take_from_bytes(bytes).map_err(Unreadable::because)?;
+        (bookkeeping, S::read_first_form(rest)?)
     };
-    books.applied.ahead_ns = ahead_ns;
+    bookkeeping.applied.ahead_ns = ahead_ns;
     state.check_release()?;
-    Ok(Image { books, state: Box::new(state) })
+    Ok(Image { bookkeeping, state: Box::new(state) })
 }
 
 /// The state in what [`Replica::snapshot`](crate::Replica::snapshot) gave.
 pub fn read_snapshot<S: State>(snapshot: &[u8]) -> Result<(Applied, S), Unreadable> {
-    let Image { books, state } = decode::<S>(snapshot)?;
-    Ok((books.applied, *(state as Box<dyn Any>).downcast().expect("it was made as an S")))
+    let Image { bookkeeping, state } = decode::<S>(snapshot)?;
+    Ok((bookkeeping.applied, *(state as Box<dyn Any>).downcast().expect("it was made as an S")))
 }
 
 /// The constructors of one type of [`State`].
@@ -134,7 +134,7 @@ impl Kind {
     }
 
     pub fn empty(self) -> Image {
-        Image { books: Books::default(), state: (self.new)() }
+        Image { bookkeeping: Bookkeeping::default(), state: (self.new)() }
     }
 
     pub fn decode(self, bytes: &[u8]) -> io::Result<Image> {
@@ -148,12 +148,12 @@ fn unreadable(cause: Unreadable) -> io::Error {
 
 /// All that a prefix of the log adds up to.
 pub(crate) struct Image {
-    pub books: Books,
+    pub bookkeeping: Bookkeeping,
     pub state: Box<dyn Opaque>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Books {
+pub(crate) struct Bookkeeping {
     pub last: Option<LogId>,
     pub applied: Applied,
     pub membership: Membership,
@@ -162,7 +162,7 @@ pub(crate) struct Books {
     pub voters_most: usize,
 }
 
-impl Books {
+impl Bookkeeping {
     pub fn is_removed(&self, id: NodeId) -> bool {
         self.ids_used.contains(&id) && self.membership.get_node(&id).is_none()
     }
@@ -171,35 +171,35 @@ impl Books {
 impl Image {
     /// Gives a reply for each command in the entry.
     pub fn apply(&mut self, entry: &Entry) -> io::Result<Vec<Bytes>> {
-        let (books, mut replies) = (&mut self.books, Vec::new());
+        let (bookkeeping, mut replies) = (&mut self.bookkeeping, Vec::new());
         match &entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(batch) => {
-                books.applied.time_ns = books.applied.time_ns.max(batch.time_ns);
+                bookkeeping.applied.time_ns = bookkeeping.applied.time_ns.max(batch.time_ns);
                 if batch.commands.is_empty() {
-                    self.state.after_unmeasured_outage(books.applied);
+                    self.state.after_unmeasured_outage(bookkeeping.applied);
                 }
                 // Each entry that is under way while the clocks change gives a slightly different figure.
-                if (batch.ahead_ns - books.applied.ahead_ns).abs() > CORRECTION_NS_MAX {
-                    self.state.before_clocks_change(books.applied);
-                    books.applied.ahead_ns = batch.ahead_ns - batch.ahead_ns % MILLISECOND_NS;
+                if (batch.ahead_ns - bookkeeping.applied.ahead_ns).abs() > CORRECTION_NS_MAX {
+                    self.state.before_clocks_change(bookkeeping.applied);
+                    bookkeeping.applied.ahead_ns = batch.ahead_ns - batch.ahead_ns % MILLISECOND_NS;
                 }
                 for command in &batch.unbundled().map_err(unreadable)? {
-                    books.applied.index += 1;
-                    replies.push(self.state.apply_encoded(books.applied, command).map_err(unreadable)?);
+                    bookkeeping.applied.index += 1;
+                    replies.push(self.state.apply_encoded(bookkeeping.applied, command).map_err(unreadable)?);
                 }
             }
             EntryPayload::Membership(membership) => {
-                books.ids_used.extend(membership.nodes().map(|(id, _)| *id));
-                books.membership = Membership::new(Some(entry.log_id), membership.clone());
-                books.voters_most = books.voters_most.max(settled_voters(&books.membership));
+                bookkeeping.ids_used.extend(membership.nodes().map(|(id, _)| *id));
+                bookkeeping.membership = Membership::new(Some(entry.log_id), membership.clone());
+                bookkeeping.voters_most = bookkeeping.voters_most.max(settled_voters(&bookkeeping.membership));
             }
         }
-        books.last = Some(entry.log_id);
+        bookkeeping.last = Some(entry.log_id);
         Ok(replies)
     }
 
     pub fn encode(&self) -> Bytes {
-        self.state.encode_with(&self.books).into()
+        self.state.encode_with(&self.bookkeeping).into()
     }
 }

@@ -65,9 +65,10 @@ impl Steward {
             tracing::info!(%successor, "handing the catalog's leadership to a node that is better placed");
             return session.step_aside(node, successor).await;
         }
-        let superseded = membership.nodes().filter(|(id, seat)| {
+        let superseded = membership.nodes().filter(|(id, member_info)| {
             let is_heir = |other: NodeId| other != **id && membership.get_node(&other).is_some();
-            survey.of(**id).is_none() && survey.members().any(|(other, at, _)| at == seat.address && is_heir(other))
+            survey.of(**id).is_none()
+                && survey.members().any(|(other, at, _)| at == member_info.address && is_heir(other))
         });
         let leaving = superseded.map(|(id, _)| *id).collect();
         if let Ok(_changing) = session.changing.try_lock() {
@@ -141,7 +142,7 @@ impl Session {
         let _changing = self.changing.lock().await;
         self.read_index().await?;
         let membership = self.membership();
-        let addresses = membership.nodes().map(|(id, seat)| node.address_of(*id, seat)).collect();
+        let addresses = membership.nodes().map(|(id, member_info)| node.address_of(*id, member_info)).collect();
         let claims = Steward::default().claims(node, self, &membership, &node.survey(addresses, false).await);
         self.reshape(node, membership, claims, [id].into()).await
     }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::messages::{Floor, History, Reach, Request, Standing};
 use crate::node::Node;
-use crate::types::{Seat, Vote};
+use crate::types::{MemberInfo, Vote};
 use crate::voters::settled_voters;
 
 pub(crate) const ANSWER_LIMIT: Duration = Duration::from_millis(500);
@@ -131,7 +131,7 @@ impl Node {
         let (session, leader) = (self.session().ok()?, (*self.leader.borrow())?);
         let membership = session.membership();
         let is_voter = membership.voter_ids().any(|voter| voter == session.identity.id);
-        membership.get_node(&leader).filter(|_| is_voter).map(|seat| self.address_of(leader, seat))
+        membership.get_node(&leader).filter(|_| is_voter).map(|member_info| self.address_of(leader, member_info))
     }
 
     /// Asks every address that might belong to the cluster.
@@ -139,7 +139,7 @@ impl Node {
         let mut addresses: BTreeSet<_> = self.founders.lock().iter().cloned().chain(also).collect();
         addresses.insert(self.config.address.clone());
         addresses.extend(self.addresses.lock().values().cloned());
-        addresses.extend(self.history().membership.nodes().map(|(_, seat)| seat.address.clone()));
+        addresses.extend(self.history().membership.nodes().map(|(_, member_info)| member_info.address.clone()));
         self.survey(addresses, true).await
     }
 
@@ -149,8 +149,8 @@ impl Node {
         zones.extend(zone.map(|zone| (id, zone)));
     }
 
-    pub fn address_of(&self, id: NodeId, seat: &Seat) -> String {
-        self.addresses.lock().get(&id).unwrap_or(&seat.address).clone()
+    pub fn address_of(&self, id: NodeId, member_info: &MemberInfo) -> String {
+        self.addresses.lock().get(&id).unwrap_or(&member_info.address).clone()
     }
 
     fn has_recovered(&self) -> bool {
@@ -197,7 +197,7 @@ impl Node {
 
     pub fn history(&self) -> History {
         let (applied, voters_most) =
-            self.machine.read(|image| (image.books.membership.clone(), image.books.voters_most));
+            self.machine.read(|image| (image.bookkeeping.membership.clone(), image.bookkeeping.voters_most));
         let (floor, logged): (_, Vec<_>) =
             self.log.read(|log| (Floor { vote: log.vote, log: log.last() }, log.memberships().collect()));
         History {

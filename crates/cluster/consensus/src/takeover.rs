@@ -16,7 +16,7 @@ use crate::messages::Request;
 use crate::node::Node;
 use crate::storage::Record;
 use crate::survey::Survey;
-use crate::types::{Identity, LogId, Membership, Seat, Vote};
+use crate::types::{Identity, LogId, MemberInfo, Membership, Vote};
 use crate::voters::voters_for;
 
 /// More elections than the missing nodes can have held among themselves.
@@ -27,7 +27,7 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Takeover {
-    pub seats: Vec<(NodeId, Seat)>,
+    pub member_infos: Vec<(NodeId, MemberInfo)>,
     pub term: u64,
 }
 
@@ -61,7 +61,8 @@ fn objection(survey: &Survey, membership: &Membership) -> Option<String> {
     if membership.get_joint_config().iter().all(|voters| 2 * voters.iter().filter(is_fit).count() > voters.len()) {
         return Some("a working majority of the voters answers".into());
     }
-    let mut failures = membership.nodes().filter_map(|(id, seat)| Some((id, survey.failures.get(&seat.address)?)));
+    let mut failures =
+        membership.nodes().filter_map(|(id, member_info)| Some((id, survey.failures.get(&member_info.address)?)));
     let (id, why) = failures.find(|(_, why)| why.contains(OTHER_PROTOCOL))?;
     Some(format!("node {id} still runs, on another release ({why})"))
 }
@@ -83,7 +84,8 @@ impl Node {
     pub async fn check_takeover(self: Arc<Self>) -> Result<Survey, NotOverridden> {
         let first = self.survey_widely([]).await;
         let members = first.best_history().ok_or_else(no_data)?.1.membership.nodes();
-        let mut survey = self.survey_widely(members.map(|(_, seat)| seat.address.clone()).collect::<Vec<_>>()).await;
+        let mut survey =
+            self.survey_widely(members.map(|(_, member_info)| member_info.address.clone()).collect::<Vec<_>>()).await;
         for _ in 0..ASKS_OF_THE_SILENT {
             let again = self.survey(survey.failures.keys().cloned().collect(), true).await;
             survey.answers.extend(again.answers);
@@ -102,17 +104,26 @@ impl Node {
     pub async fn order_takeover(self: Arc<Self>) -> Result<Vec<NodeId>, NotOverridden> {
         let survey = self.clone().check_takeover().await?;
         let (heir, best) = survey.best_history().ok_or_else(no_data)?;
-        let mut seats = BTreeMap::new();
+        let mut member_infos = BTreeMap::new();
         for (id, address, standing) in survey.members() {
-            let seat = best
+            let member_info = best
                 .membership
                 .get_node(&id)
-                .filter(|seat| standing.identity.is_some_and(|it| it.ticket == seat.ticket));
-            seats.extend(seat.map(|seat| (id, Seat { address: address.to_owned(), ticket: seat.ticket })));
+                .filter(|member_info| standing.identity.is_some_and(|it| it.ticket == member_info.ticket));
+            member_infos.extend(
+                member_info
+                    .map(|member_info| (id, MemberInfo { address: address.to_owned(), ticket: member_info.ticket })),
+            );
         }
-        let given_up = best.membership.nodes().map(|(id, _)| *id).filter(|id| !seats.contains_key(id)).collect();
+        let given_up = best.membership.nodes().map(|(id, _)| *id).filter(|id| !member_infos.contains_key(id)).collect();
         let term = survey.highest_vote().map_or(0, |vote| vote.leader_id.term) + TERM_LEAP;
-        self.ask::<()>(heir, None, Request::TakeOver { seats: Vec::from_iter(seats), term }, ANSWER_LIMIT).await?;
+        self.ask::<()>(
+            heir,
+            None,
+            Request::TakeOver { member_infos: Vec::from_iter(member_infos), term },
+            ANSWER_LIMIT,
+        )
+        .await?;
         Ok(given_up)
     }
 
@@ -121,12 +132,13 @@ impl Node {
         self.takeover.send_replace(None).expect("only this task takes the order")
     }
 
-    pub async fn take_over(&self, identity: Identity, Takeover { mut seats, term }: Takeover) {
-        seats.retain(|(id, _)| *id != identity.id);
-        seats.insert(0, (identity.id, Seat { address: self.config.address.clone(), ticket: identity.ticket }));
-        tracing::warn!(nodes = seats.len(), "override: going on without the missing nodes");
+    pub async fn take_over(&self, identity: Identity, Takeover { mut member_infos, term }: Takeover) {
+        member_infos.retain(|(id, _)| *id != identity.id);
+        member_infos
+            .insert(0, (identity.id, MemberInfo { address: self.config.address.clone(), ticket: identity.ticket }));
+        tracing::warn!(nodes = member_infos.len(), "override: going on without the missing nodes");
         let (vote, index) = (Vote::new(term, identity.id), self.log.read(|log| log.last().next_index()));
-        let entry = membership_entry(vote, index, &seats, voters_for(seats.len()));
+        let entry = membership_entry(vote, index, &member_infos, voters_for(member_infos.len()));
         self.log.write([Record::Vote(vote), Record::Entry(entry)]).await;
     }
 }

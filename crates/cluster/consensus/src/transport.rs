@@ -19,7 +19,7 @@ use crate::Unavailable;
 use crate::messages::{RaftRequest, Rejection, Request, SnapshotPiece};
 use crate::node::Node;
 use crate::relay::take_out_commands;
-use crate::types::{LogId, Seat, Snapshot, Types, Vote};
+use crate::types::{LogId, MemberInfo, Snapshot, Types, Vote};
 
 const ANSWER_LIMIT: Duration = Duration::from_millis(700);
 const DIRECT_FOR: Duration = Duration::from_secs(10);
@@ -34,7 +34,7 @@ pub(crate) struct Peers(pub Arc<Node>);
 pub(crate) struct Peer {
     node: Arc<Node>,
     id: NodeId,
-    seat: Seat,
+    member_info: MemberInfo,
     /// Its relay has failed, so until then it is sent entries whole.
     direct_until: Instant,
 }
@@ -42,14 +42,14 @@ pub(crate) struct Peer {
 impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
-    async fn new_client(&mut self, id: NodeId, seat: &Seat) -> Peer {
-        Peer { node: self.0.clone(), id, seat: seat.clone(), direct_until: Instant::now() }
+    async fn new_client(&mut self, id: NodeId, member_info: &MemberInfo) -> Peer {
+        Peer { node: self.0.clone(), id, member_info: member_info.clone(), direct_until: Instant::now() }
     }
 }
 
 impl Peer {
     async fn ask<T: DeserializeOwned>(&self, request: RaftRequest, limit: Duration) -> Result<T, Unreachable<Types>> {
-        let address = self.node.address_of(self.id, &self.seat);
+        let address = self.node.address_of(self.id, &self.member_info);
         let answer = self.node.ask(&address, Some(self.id), Request::Raft(request), limit).await;
         answer.map_err(|cause| Unreachable::new(&cause))
     }
@@ -57,7 +57,7 @@ impl Peer {
     async fn append_by_relay(&mut self, whole: &AppendEntriesRequest<Types>) -> Option<Appended> {
         let is_worth_it = !whole.entries.is_empty() && self.direct_until <= Instant::now();
         let relay = is_worth_it.then(|| self.node.relay_for(self.id))??;
-        let (mut request, address) = (whole.clone(), self.node.address_of(self.id, &self.seat));
+        let (mut request, address) = (whole.clone(), self.node.address_of(self.id, &self.member_info));
         take_out_commands(&mut request).then_some(())?;
         let answer = self.node.ask(&address, Some(self.id), Request::Relayed(request, relay), ANSWER_LIMIT).await;
         answer.inspect_err(|_| self.direct_until = Instant::now() + DIRECT_FOR).ok()

@@ -9,7 +9,7 @@ use reqpath_platform::tagged::{self, Unreadable};
 use serde::{Deserialize, Serialize};
 
 openraft::declare_raft_types!(
-    pub(crate) Types: D = Commands, R = Vec<Bytes>, NodeId = NodeId, Node = Seat, AsyncRuntime = crate::runtime::Seeded
+    pub(crate) Types: D = Commands, R = Vec<Bytes>, NodeId = NodeId, Node = MemberInfo, AsyncRuntime = crate::runtime::Seeded
 );
 
 pub(crate) type Raft = openraft::Raft<Types, crate::storage::Machine>;
@@ -57,7 +57,7 @@ impl fmt::Display for Commands {
 
 /// A node's place in the membership.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seat {
+pub(crate) struct MemberInfo {
     pub address: String,
     /// Drawn by the node before it joins, so that asking twice gives it one id.
     pub ticket: u64,

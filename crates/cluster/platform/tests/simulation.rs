@@ -169,7 +169,7 @@ fn work_on_one_link_disk_or_node_shifts_no_others_draws() {
                 for _ in 0..other_rounds {
                     work(&c).await;
                 }
-                draws.push((work(&a).await, world.dice.random()));
+                draws.push((work(&a).await, world.rng.random()));
             }
             draws
         })

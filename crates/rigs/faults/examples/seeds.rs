@@ -52,11 +52,11 @@ impl Args {
 }
 
 fn is_single(scenario: &Scenario) -> bool {
-    scenario.strikes.len() == 1 && scenario.nodes >= 3
+    scenario.injected_faults.len() == 1 && scenario.nodes >= 3
 }
 
 fn fault(scenario: &Scenario) -> String {
-    format!("{:?}", scenario.strikes[0].fault)
+    format!("{:?}", scenario.injected_faults[0].fault)
 }
 
 /// What one fault cost in each of its runs.

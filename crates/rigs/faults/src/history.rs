@@ -62,7 +62,7 @@ pub(crate) struct Agent {
     pub host: Host,
     pub addresses: Vec<IpAddr>,
     /// Its batches are then of several agents, whose clocks differ a little.
-    pub has_namesakes: bool,
+    pub has_name_clash: bool,
     pub captured: u64,
     /// Captured spans that the agent may have lost before it could count them.
     pub uncountable: u64,
@@ -120,7 +120,7 @@ impl History {
         let agent = |host: Host| Agent {
             host,
             addresses: addresses[&host.name].clone(),
-            has_namesakes: false,
+            has_name_clash: false,
             captured: 0,
             uncountable: 0,
             contact_ns: None,
@@ -161,11 +161,11 @@ impl History {
     }
 
     /// The first machine's agent runs under the second's name.
-    pub fn note_namesake(&self, machine: Name, host: Name) {
+    pub fn note_clashing_agent(&self, machine: Name, host: Name) {
         let mut record = self.record();
         let addresses = record.agents.remove(&machine).expect("the host is in the mesh").addresses;
         record.agent(host).addresses.extend(addresses);
-        record.agent(host).has_namesakes = true;
+        record.agent(host).has_name_clash = true;
     }
 
     /// The batch's times are this far ahead of its host's clock in the mesh.

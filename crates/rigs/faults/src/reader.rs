@@ -78,7 +78,7 @@ pub async fn watch(history: &History, node: &dyn Reader, seed: u64) {
 pub async fn audit(history: &History, node: &dyn Reader, seed: u64) -> Result<()> {
     let before = read_status(history, node).await?.ledger;
     ensure!(before.pending == 0, "{} spans are still in no trace", before.pending);
-    // A trace is counted at its commit, and shown only after the next pulse.
+    // A trace is counted at its commit, and shown only after the next heartbeat.
     sleep(QUESTION_PAUSE).await;
     let export = history.open_export();
     catch_up(history, node, export, &mut ExportCursor::default()).await?;

@@ -10,7 +10,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const DRAWN: [(&str, u64, u64); 7] = [
     ("node_faults", 0, 256),
     ("agent_faults", Scenario::TROUBLED_FROM, 64),
-    ("operations", Scenario::ORDEALS_FROM, 16),
+    ("operations", Scenario::OPERATOR_SCENARIOS_FROM, 16),
     ("stalls_and_backlogs", Scenario::STRAINED_FROM, 16),
     ("faults_in_an_overload", Scenario::OVERLOADED_FROM, 12),
     ("outages_and_name_clashes", Scenario::PARTING_FROM, 9),

@@ -18,7 +18,7 @@ const CROWDED: &str = "500 at once";
 /// Short enough that a step's output is still in the processor's cache when it is read.
 const STEP_NS: i64 = 20 * MILLISECOND_NS;
 /// An agent counts its ids up, so a bit for each of their last digits rules most spans out without a cache miss.
-const SIEVE_BITS: u64 = 1 << 28;
+const SKIP_INDEX_BITS: u64 = 1 << 28;
 
 /// Of the traces that began on one part's hosts.
 #[derive(Default)]
@@ -40,15 +40,15 @@ pub type Given = BySpan<Option<Claim>>;
 
 pub struct Rerun {
     pub given: Given,
-    sieve: Vec<u64>,
+    skip_index: Vec<u64>,
     /// Takes a true time.
     is_in_window: Box<dyn Fn(i64) -> bool + Send + Sync>,
 }
 
 impl Wanted for Rerun {
     fn span(&self, id: SpanId) -> bool {
-        let (word, bit) = sieve_place(id);
-        self.sieve[word] & bit != 0 && self.given.contains_key(&id)
+        let (word, bit) = skip_index_place(id);
+        self.skip_index[word] & bit != 0 && self.given.contains_key(&id)
     }
 
     fn trace(&self, began_ns: i64) -> bool {
@@ -56,15 +56,15 @@ impl Wanted for Rerun {
     }
 }
 
-fn sieve_place(id: SpanId) -> (usize, u64) {
-    ((id.0 % SIEVE_BITS / 64) as usize, 1 << (id.0 % 64))
+fn skip_index_place(id: SpanId) -> (usize, u64) {
+    ((id.0 % SKIP_INDEX_BITS / 64) as usize, 1 << (id.0 % 64))
 }
 
 impl Rerun {
     pub fn new(given: Given, is_in_window: impl Fn(i64) -> bool + Send + Sync + 'static) -> Arc<Self> {
-        let mut sieve = vec![0; (SIEVE_BITS / 64) as usize];
-        given.keys().map(|&id| sieve_place(id)).for_each(|(word, bit)| sieve[word] |= bit);
-        Arc::new(Rerun { given, sieve, is_in_window: Box::new(is_in_window) })
+        let mut skip_index = vec![0; (SKIP_INDEX_BITS / 64) as usize];
+        given.keys().map(|&id| skip_index_place(id)).for_each(|(word, bit)| skip_index[word] |= bit);
+        Arc::new(Rerun { given, skip_index, is_in_window: Box::new(is_in_window) })
     }
 
     pub fn run(self: &Arc<Self>, pieces: Vec<Mesh>) -> Facts {

@@ -1,4 +1,4 @@
-//! Worker ids and shared values, as an agent would report them. They have dice of their own, so the traffic is the
+//! Worker ids and shared values, as an agent would report them. They have RNG of their own, so the traffic is the
 //! same with and without them.
 
 use rand::Rng as _;

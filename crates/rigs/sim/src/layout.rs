@@ -119,7 +119,7 @@ pub struct Layout {
 }
 
 /// What a process is and where it runs.
-struct Seat {
+struct Placement {
     instance: Instance,
     service: usize,
     machine: usize,
@@ -170,7 +170,7 @@ impl Layout {
         let machine = if machine < self.pod_hosts { rng.random_range(0..self.pod_hosts) } else { machine };
         let name = format!("{}-{}", instance.service(), self.processes.len());
         let instance = Instance::new(self.machines[machine].agent.host, instance.service(), Name::new(&name));
-        let new = self.add_process(Seat { instance, service, machine, port, runtime, trouble }, now_ns, rng);
+        let new = self.add_process(Placement { instance, service, machine, port, runtime, trouble }, now_ns, rng);
         let timers = self.sources.iter_mut().map(|source| &mut source.caller);
         timers.chain(&mut self.services[service].processes).filter(|it| **it == old).for_each(|it| *it = new);
         new
@@ -181,8 +181,8 @@ impl Layout {
         self.sources.iter().find(|source| source.from_user).map(|source| self.processes[source.caller as usize].address)
     }
 
-    fn add_process(&mut self, seat: Seat, now_ns: i64, rng: &mut Rng) -> u32 {
-        let Seat { instance, service, machine, port, runtime, trouble } = seat;
+    fn add_process(&mut self, placement: Placement, now_ns: i64, rng: &mut Rng) -> u32 {
+        let Placement { instance, service, machine, port, runtime, trouble } = placement;
         let (number, addresses) = (self.processes.len() as u32, &mut self.machines[machine].agent.addresses);
         if self.pod_hosts > 0 {
             addresses.push((pod_address(number), i64::MAX));
@@ -238,8 +238,8 @@ impl Builder<'_> {
             let instance = Instance::named(self.layout.machines[machine].agent.host.as_str(), &name, &instance);
             let is_spared = file.incident.is_release && replica + 1 < replicas as usize;
             let trouble = if is_spared { Trouble::NONE } else { self.trouble(service) };
-            let seat = Seat { instance, service: index, machine, port, runtime, trouble };
-            let caller = self.layout.add_process(seat, 0, self.rng);
+            let placement = Placement { instance, service: index, machine, port, runtime, trouble };
+            let caller = self.layout.add_process(placement, 0, self.rng);
             for (timer, target) in service.timers.iter().zip(&self.workload.plans.timers[index]) {
                 self.add_source(caller, target.clone(), timer.every_ms.0 * 1e6, false);
             }
@@ -325,8 +325,9 @@ impl Builder<'_> {
     fn add_users(&mut self) {
         let machine = self.add_machine("users".into(), nth_address(USER_ADDRESSES_FROM, self.cell), false);
         let (instance, service) = (Instance::named("users", "users", "users"), self.layout.services.len());
-        let seat = Seat { instance, service, machine, port: 0, runtime: Runtime::default(), trouble: Trouble::NONE };
-        let caller = self.layout.add_process(seat, 0, self.rng);
+        let placement =
+            Placement { instance, service, machine, port: 0, runtime: Runtime::default(), trouble: Trouble::NONE };
+        let caller = self.layout.add_process(placement, 0, self.rng);
         let (workload, load) = (self.workload, self.domain.map_or(1.0, |domain| domain.load.get()));
         for (service, any) in workload.file.service.iter().zip(&workload.plans.services) {
             let each = service.endpoint.iter().map(|endpoint| endpoint.users_per_s).zip(any.each_endpoint());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqpath_agent::Shipper;
-use reqpath_platform::simulation::{Dice, run};
+use reqpath_platform::simulation::{SharedRng, run};
 use tokio::time::sleep;
 
 use crate::rig::{Rig, URLS, batch};
@@ -18,41 +18,41 @@ struct Source {
     taken: u64,
 }
 
-async fn capture(shipper: Arc<Shipper>, source: Arc<Mutex<Source>>, dice: Dice) {
+async fn capture(shipper: Arc<Shipper>, source: Arc<Mutex<Source>>, rng: SharedRng) {
     loop {
-        let (spans, dropped) = (dice.below(60) as u64, dice.below(2) as u64);
+        let (spans, dropped) = (rng.below(60) as u64, rng.below(2) as u64);
         let first = source.lock().next_id;
         source.lock().next_id += spans;
         source.lock().offered += spans + dropped;
         shipper.count_dropped("table_full", dropped);
         shipper.ship(batch(first..first + spans)).await;
         source.lock().taken += spans + dropped;
-        sleep(dice.duration(Duration::ZERO..=Duration::from_millis(60))).await;
+        sleep(rng.duration(Duration::ZERO..=Duration::from_millis(60))).await;
     }
 }
 
-fn disturb(rig: &Rig, dice: &Dice) {
+fn disturb(rig: &Rig, rng: &SharedRng) {
     let mut ingest = rig.ingest();
-    ingest.pushing_back = dice.chance(0.2);
-    ingest.unable_to_commit = dice.chance(0.2);
-    ingest.silent = URLS.iter().filter(|_| dice.chance(0.2)).map(|&url| url.into()).collect();
-    ingest.owner_url = Some(URLS[dice.below(3)].into());
-    ingest.chance_of_losing_an_ack = [0.0, 0.3][dice.below(2)];
-    ingest.commit_time = Duration::from_millis(1 << dice.below(12));
+    ingest.pushing_back = rng.chance(0.2);
+    ingest.unable_to_commit = rng.chance(0.2);
+    ingest.silent = URLS.iter().filter(|_| rng.chance(0.2)).map(|&url| url.into()).collect();
+    ingest.owner_url = Some(URLS[rng.below(3)].into());
+    ingest.chance_of_losing_an_ack = [0.0, 0.3][rng.below(2)];
+    ingest.commit_time = Duration::from_millis(1 << rng.below(12));
 }
 
 fn simulate(seed: u64) {
     run(seed, |world| async move {
-        let (rig, dice, source) = (Rig::new(world.clone()), world.dice, Arc::<Mutex<Source>>::default());
-        let spool_bytes = 2000 << dice.below(10);
+        let (rig, rng, source) = (Rig::new(world.clone()), world.rng, Arc::<Mutex<Source>>::default());
+        let spool_bytes = 2000 << rng.below(10);
         for _ in 0..12 {
             let shipper = rig.boot(spool_bytes).await;
-            rig.host.process().spawn(capture(shipper, source.clone(), dice.clone()));
-            for _ in 0..dice.below(4) {
-                disturb(&rig, &dice);
-                sleep(dice.duration(Duration::ZERO..=Duration::from_secs(3))).await;
+            rig.host.process().spawn(capture(shipper, source.clone(), rng.clone()));
+            for _ in 0..rng.below(4) {
+                disturb(&rig, &rng);
+                sleep(rng.duration(Duration::ZERO..=Duration::from_secs(3))).await;
             }
-            if dice.chance(0.5) { rig.lose_power() } else { rig.host.process().kill() }
+            if rng.chance(0.5) { rig.lose_power() } else { rig.host.process().kill() }
         }
         {
             let mut ingest = rig.ingest();

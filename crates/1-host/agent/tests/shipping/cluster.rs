@@ -120,7 +120,7 @@ pub struct Cluster {
 #[async_trait]
 impl Transport for Cluster {
     async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String> {
-        let travel = || sleep(self.world.dice.duration(Duration::ZERO..=Duration::from_millis(3)));
+        let travel = || sleep(self.world.rng.duration(Duration::ZERO..=Duration::from_millis(3)));
         let bytes = shipment.encode();
         travel().await;
         let unread_for = std::mem::take(&mut self.ingest.lock().next_is_unread_for);
@@ -138,7 +138,7 @@ impl Transport for Cluster {
                 return Err("503".into());
             }
             let next_number = ingest.take(Shipment::decode(&bytes).unwrap());
-            let is_lost = self.world.dice.chance(ingest.chance_of_losing_an_ack);
+            let is_lost = self.world.rng.chance(ingest.chance_of_losing_an_ack);
             (next_number, ingest.owner_url.clone(), ingest.commit_time, is_lost)
         };
         sleep(commit_time).await;

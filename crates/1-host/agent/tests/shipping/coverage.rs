@@ -24,9 +24,9 @@ fn exactly_the_spans_that_were_dropped_lie_in_declared_losses() {
             let rig = Rig::new(world.clone());
             let shipper = rig.boot(3000).await;
             for first in (0..2000).step_by(50) {
-                rig.ingest().pushing_back = world.dice.chance(0.7) && first < 1500;
+                rig.ingest().pushing_back = world.rng.chance(0.7) && first < 1500;
                 let mut batch = declared(first..first + 50);
-                batch.spans[7].method = "x".repeat(if world.dice.chance(0.2) { 2000 } else { 1 }).as_str().into();
+                batch.spans[7].method = "x".repeat(if world.rng.chance(0.2) { 2000 } else { 1 }).as_str().into();
                 shipper.ship(batch).await;
                 wait_ms(250).await;
             }

@@ -24,17 +24,17 @@ fn spans_that_never_reached_the_spool_are_counted_once() {
             let (rig, folder, mut made) = (Rig::new(world.clone()), TempDir::new().unwrap(), 0);
             for _ in 0..8 {
                 let (shipper, tally) = boot(&rig, &folder).await;
-                rig.ingest().pushing_back = world.dice.chance(0.3);
-                for _ in 0..world.dice.below(4) {
-                    let (first, spans) = (made, world.dice.below(50) as u64);
+                rig.ingest().pushing_back = world.rng.chance(0.3);
+                for _ in 0..world.rng.below(4) {
+                    let (first, spans) = (made, world.rng.below(50) as u64);
                     tally.add(spans as i64);
                     made += spans;
                     let shipper = shipper.clone();
                     // The kill may come before this is written, or before it is synced.
                     rig.host.process().spawn(async move { shipper.ship(batch(first..first + spans)).await });
-                    wait_ms(world.dice.below(3).pow(8) as u64).await;
+                    wait_ms(world.rng.below(3).pow(8) as u64).await;
                 }
-                let in_hand = world.dice.below(3) as u64;
+                let in_hand = world.rng.below(3) as u64;
                 tally.add(in_hand as i64);
                 made += in_hand;
                 rig.host.process().kill();

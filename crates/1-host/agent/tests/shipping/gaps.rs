@@ -109,27 +109,27 @@ fn a_slow_answer_does_not_move_the_gaps_of_a_right_clock() {
 fn gaps_keep_their_dates_through_restarts_with_steps_of_the_clock_outages_and_power_losses() {
     for seed in 0..90 {
         run(seed, |world| async move {
-            let (mut scene, dice) = (Scene::new(world.clone()), &world.dice);
+            let (mut scene, rng) = (Scene::new(world.clone()), &world.rng);
             let [has_steps, has_outages, loses_power] = [0, 1, 2].map(|left_out| seed % 3 != left_out);
-            scene.step_clock([300, -300][dice.below(2)]);
+            scene.step_clock([300, -300][rng.below(2)]);
             let mut was_cut = false;
             for _ in 0..5 {
-                scene.step_clock(if has_steps { [0, 3600, -3600, 7][dice.below(4)] } else { 0 });
-                let is_cut = has_outages && dice.chance(0.5);
+                scene.step_clock(if has_steps { [0, 3600, -3600, 7][rng.below(4)] } else { 0 });
+                let is_cut = has_outages && rng.chance(0.5);
                 scene.cut_off(is_cut);
                 let shipper = scene.start().await;
-                wait_ms([0, 100][dice.below(2)]).await;
-                if std::mem::replace(&mut was_cut, is_cut) || dice.chance(0.8) {
+                wait_ms([0, 100][rng.below(2)]).await;
+                if std::mem::replace(&mut was_cut, is_cut) || rng.chance(0.8) {
                     scene.ship(&shipper).await;
                     wait_ms(250).await;
                     scene.drop_packets(&shipper).await;
                 }
                 wait_ms(3000).await;
-                if !is_cut && dice.chance(0.5) {
+                if !is_cut && rng.chance(0.5) {
                     scene.ship(&shipper).await;
                     scene.rig.finish(&shipper).await;
                 }
-                if loses_power && dice.chance(0.5) {
+                if loses_power && rng.chance(0.5) {
                     scene.rig.lose_power();
                 }
             }

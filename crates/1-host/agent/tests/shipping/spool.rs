@@ -108,7 +108,7 @@ fn a_stream_goes_on_to_a_new_cluster_through_a_crash() {
             for first in (100..500).step_by(100) {
                 shipper.ship(batch(first..first + 100)).await;
             }
-            wait_ms(world.dice.below(40) as u64).await;
+            wait_ms(world.rng.below(40) as u64).await;
             rig.lose_power();
             rig.finish(&*rig.boot(ROOMY).await).await;
             assert_eq!(rig.ingest().ledger().dropped, 100 + 7);
@@ -198,7 +198,7 @@ fn later_starts_know_which_batches_of_a_backlog_were_never_sent() {
             }
             rig.ingest().pushing_back = false;
             rig.ingest().commit_time = std::time::Duration::from_millis(200);
-            wait_ms(world.dice.below(1000) as u64).await;
+            wait_ms(world.rng.below(1000) as u64).await;
             rig.lose_power();
             wait_ms(10).await;
             let sent: usize = rig.ingest().streams.values().map(|stream| stream.cuts_ns.len()).sum();

@@ -1,5 +1,6 @@
-//! A seat's hosts that ship steadily and about equally late form a cohort. Other seats hear how far its slowest has come,
-//! and of a host only when it joins or leaves one, or has news. So what seats tell each other does not grow with the fleet.
+//! A worker's hosts that ship steadily and about equally late form a cohort. Other workers hear how far its slowest has
+//! come, and of a host only when it joins or leaves one, or has news. So what workers tell each other does not grow
+//! with the fleet.
 
 use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
 use serde::{Deserialize, Serialize};
@@ -8,14 +9,14 @@ use super::{Host, QUIET_NS};
 use crate::WAIT_NS;
 use crate::progress::Progress;
 
-/// One for each second behind the seat's foremost host.
+/// One for each second behind the worker's foremost host.
 const COHORTS: usize = 7;
 /// A host that is any later could miss a deadline, and must then be named.
 const LAG_NS_MAX: i64 = WAIT_NS - SECOND_NS;
 /// A host's lag swings by a step of its linker, which must not move it to and fro.
 const SWING_NS: i64 = 750 * MILLISECOND_NS;
 
-/// How far the hosts in one seat's cohorts have reported, in cluster time.
+/// How far the hosts in one worker's cohorts have reported, in cluster time.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Watermarks {
     pub(super) cohorts_ns: [Option<i64>; COHORTS],
@@ -26,7 +27,7 @@ pub(crate) struct Watermarks {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Newcomers(Vec<(i64, i64)>);
 
-/// Another seat's, with the time and the uptime when they came.
+/// Another worker's, with the time and the uptime when they came.
 #[derive(Clone)]
 pub(super) struct Heard {
     pub watermarks: Watermarks,
@@ -55,7 +56,7 @@ impl Newcomers {
 }
 
 impl Host {
-    /// For one of this seat's own, by this seat's horizon. No other seat's deadlines run ahead of that.
+    /// For one of this worker's own, by this worker's horizon. No other worker's deadlines run ahead of that.
     pub(super) fn fitting_cohort(&self, foremost_ns: i64, horizon_ns: i64) -> Option<u8> {
         let told = self.told.filter(|told| told.stopped_ns.is_none() && told.linked_ns == told.reported_ns)?;
         let lag_ns = foremost_ns.saturating_sub(told.reported_ns).clamp(0, LAG_NS_MAX);
@@ -74,7 +75,7 @@ impl Host {
         Progress { host, reported_ns, unlinked_s, age_ns, cohort, anchor, last, is_declared, uncovered }
     }
 
-    /// Another seat's host, moved on as far as its cohort.
+    /// Another worker's host, moved on as far as its cohort.
     #[inline(always)]
     pub(super) fn carried(mut self, heard: &Heard) -> Option<Host> {
         let (told, cohort_ns) = (self.told.as_mut()?, (*heard.watermarks.cohorts_ns.get(usize::from(self.cohort?))?)?);

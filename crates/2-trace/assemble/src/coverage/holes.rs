@@ -25,7 +25,7 @@ pub(crate) enum Why {
     Paused,
     Missing,
     /// One of several agents under its name is silent.
-    Namesake,
+    ClashingAgent,
     Lost,
     /// It has a backlog that deadlines wait for.
     Awaited,

@@ -32,8 +32,8 @@ impl Lapses {
         self.of(host).iter().map(move |period| hole_of(host, period, clocks))
     }
 
-    pub(super) fn has_missed_a_namesake(&self, host: Name) -> bool {
-        self.of(host).iter().any(is_of_namesake)
+    pub(super) fn has_missed_a_clashing_agent(&self, host: Name) -> bool {
+        self.of(host).iter().any(is_of_clashing_agent)
     }
 
     pub fn has_any_before_a_jump(&self, host: Name, clocks: &Clocks) -> bool {
@@ -83,7 +83,7 @@ fn add(periods: &mut Vec<Uncovered>, period: Uncovered) {
 }
 
 /// Such a period names no process that is heard.
-fn is_of_namesake(period: &Uncovered) -> bool {
+fn is_of_clashing_agent(period: &Uncovered) -> bool {
     period.instance.is_some_and(|it| it.service().as_str().is_empty())
 }
 
@@ -98,7 +98,7 @@ fn hole_of(host: Name, period: &Uncovered, clocks: &Clocks) -> Hole {
         host,
         why: match period.lapse {
             Lapse::Paused => Why::Paused,
-            Lapse::Missing if is_of_namesake(period) => Why::Namesake,
+            Lapse::Missing if is_of_clashing_agent(period) => Why::ClashingAgent,
             Lapse::Missing => Why::Missing,
             Lapse::Dropped => Why::Lost,
         },

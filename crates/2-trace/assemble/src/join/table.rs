@@ -6,7 +6,7 @@
 use std::ops::{Index, IndexMut};
 
 use super::alarms::Alarms;
-use crate::mail::{SeqHash, Stub};
+use crate::inbox::{SeqHash, Stub};
 use crate::warm::warm;
 
 const ENTRIES_PER_STUB_MIN: usize = 3;

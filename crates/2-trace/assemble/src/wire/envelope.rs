@@ -1,19 +1,20 @@
-//! One message between seats: a header, parts that each give their kind and length, and a checksum.
+//! One message between workers: a header, parts that each give their kind and length, and a checksum.
 //!
 //! Builds whose messages differ work together, since a reader passes over what it does not know. A later build may add:
 //!
 //! - a kind of part, or values at the end of a part that is postcard;
-//! - a kind of [letter](super::letters), with its length;
+//! - a kind of [message](super::messages), with its length;
 //! - [extra bytes](super::span) on a span.
 //!
-//! Any other change needs a new [`FORMAT`] and a new level in the catalog, which keeps the seats on nodes of one level.
+//! Any other change needs a new [`FORMAT`] and a new level in the catalog, which keeps the leases on nodes of one
+//! level.
 
 use bytes::{BufMut, Bytes};
 use reqpath_records::wire::{Reader, Writer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Result;
-use crate::mail::LANES;
+use crate::inbox::LANES;
 
 const FORMAT: u8 = 3;
 const HEADER_BYTES_MAX: usize = 32;
@@ -22,10 +23,10 @@ const HEADER_BYTES_MAX: usize = 32;
 pub(crate) const PROGRESS: u64 = 0;
 /// Calls that the sender has found to be unrecorded: their hosts and cluster times.
 pub(crate) const MISSING_CALLS: u64 = 1;
-/// Of one shard's glossary.
+/// Of one shard's dictionary.
 pub(crate) const NEWS: u64 = 2;
 /// One lane of one shard.
-pub(crate) const LETTERS: u64 = 3;
+pub(crate) const MESSAGES: u64 = 3;
 /// [Lost calls](crate::lost_calls) that the sender has found.
 pub(crate) const LOST_CALLS: u64 = 4;
 /// Of the sender's hosts.
@@ -50,7 +51,7 @@ pub(crate) struct Envelope<'a> {
     pub view: u64,
     /// Holds once the rest of the message has been taken in.
     pub horizon_ns: i64,
-    /// The sender has read all letters of earlier views, and sent again what those made it.
+    /// The sender has read all messages of earlier views, and sent again what those made it.
     pub is_settled: bool,
     /// How many the sender has.
     pub shards: usize,
@@ -91,7 +92,7 @@ impl<'a> Envelope<'a> {
         out.0.into()
     }
 
-    /// The letters inside are not read until they are needed, so it is the checksum that vouches for them.
+    /// The messages inside are not read until they are needed, so it is the checksum that vouches for them.
     pub fn open(message: &'a [u8]) -> Result<Self, MalformedMessage> {
         let sound = message.split_last_chunk().filter(|&(body, &sum)| xxh3_64(body) == u64::from_le_bytes(sum));
         let input = &mut Reader(sound.ok_or(MalformedMessage("it is damaged"))?.0);

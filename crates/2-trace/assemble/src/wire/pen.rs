@@ -1,7 +1,7 @@
-//! Writes and reads what [`reqpath_records::wire`] does, with one check of bounds for a whole letter.
+//! Writes and reads what [`reqpath_records::wire`] does, with one check of bounds for a whole message.
 //!
 //! Checking each number took most of a span's instructions. Here every buffer goes on for [`ROOM`] bytes past its
-//! content, and a place within a letter is one byte, so no access can be out of bounds.
+//! content, and a place within a message is one byte, so no access can be out of bounds.
 
 /// The 256 places, and the longest single access from the last.
 pub(crate) const ROOM: usize = 256 + 32;

@@ -2,11 +2,13 @@
 
 use reqpath_records::{DoubtCause, Name, PlacedSpan, Reason};
 
-use super::glossary::Site;
+use super::dictionary::Site;
 use super::span::{Base, ReadCore, Shared, peek_site, read_details};
-use super::{Eye, Glossary, Sheet, Text, encode_rare, read_beyond, read_rare, read_serial, write_beyond, write_serial};
-use crate::mail::{Beyond, Delivery, Home};
-use crate::shelf::{Answer, Marks};
+use super::{
+    Dictionary, Eye, Sheet, Text, encode_rare, read_beyond, read_rare, read_serial, write_beyond, write_serial,
+};
+use crate::arena::{Answer, Marks};
+use crate::inbox::{Beyond, Delivery, Home};
 use crate::warm::warm_from;
 
 const HAS_REQUEST: u64 = 1;
@@ -98,23 +100,23 @@ pub(crate) struct Piece<'a> {
     unread_spans: u32,
     spans: Text<'a>,
     beyonds: Text<'a>,
-    glossary: &'a Glossary,
+    dictionary: &'a Dictionary,
     previous: Option<Base>,
     head_site: Option<&'a (Name, Site)>,
 }
 
 impl<'a> Piece<'a> {
     #[inline(always)]
-    pub fn open(mut text: Text<'a>, glossary: &'a Glossary) -> Self {
+    pub fn open(mut text: Text<'a>, dictionary: &'a Dictionary) -> Self {
         let Outline { flags, calls, gaps, spans } = Outline::read(&mut text);
         let unread_spans = u32::from(flags & HAS_REQUEST != 0) + calls as u32;
-        let head_site = if unread_spans > 0 { Some(peek_site(spans, glossary, flags & IS_TWIN != 0)) } else { None };
+        let head_site = if unread_spans > 0 { Some(peek_site(spans, dictionary, flags & IS_TWIN != 0)) } else { None };
         if let Some(site) = head_site {
             // The site of its calls was mostly numbered next.
             warm_from(site, 2 * size_of_val(site));
         }
         let (doubt, flags) = (DoubtCause::Timing, flags as u8);
-        Piece { gaps, doubt, flags, unread_spans, spans, beyonds: text, glossary, previous: None, head_site }
+        Piece { gaps, doubt, flags, unread_spans, spans, beyonds: text, dictionary, previous: None, head_site }
     }
 
     /// The answer to a claim that came too late is empty from the start.
@@ -136,16 +138,16 @@ impl<'a> Piece<'a> {
 
     /// Appends the next span with no times, and returns what lies beyond it. A twin's `parent` is its caller.
     pub fn read_into(&mut self, trace: &mut Vec<PlacedSpan>, parent: Option<usize>) -> Beyond {
-        let (flags, mut text, glossary) = (u64::from(std::mem::take(&mut self.flags)), self.spans, self.glossary);
+        let (flags, mut text, dictionary) = (u64::from(std::mem::take(&mut self.flags)), self.spans, self.dictionary);
         let caller = parent.filter(|_| flags & IS_TWIN != 0);
         let (method, core) = text.read(
             #[inline(always)]
             |eye| {
                 let (method, shared) = match caller {
                     Some(caller) => (trace[caller].span.method, Shared::of_twin(&trace[caller].span)),
-                    None => (*glossary.method(eye.number()), Shared::read(eye)),
+                    None => (*dictionary.method(eye.number()), Shared::read(eye)),
                 };
-                (method, ReadCore::read(shared, eye, glossary))
+                (method, ReadCore::read(shared, eye, dictionary))
             },
         );
         let beyond = if flags & HAS_REQUEST != 0 { Beyond::Nothing } else { self.beyonds.read(read_beyond) };
@@ -168,7 +170,7 @@ impl<'a> Piece<'a> {
             placed.span.peer.octets = earlier[caller].span.local.octets;
         }
         let previous = self.previous.get_or_insert(core.site.usual.base);
-        (placed.inference, self.doubt) = read_details(&mut text, glossary, previous, &mut placed.span);
+        (placed.inference, self.doubt) = read_details(&mut text, dictionary, previous, &mut placed.span);
         (self.spans, self.unread_spans) = (text, self.unread_spans - 1);
         beyond
     }

@@ -1,12 +1,12 @@
-//! Seats of different builds.
+//! Workers of different builds.
 
 use bytes::Bytes;
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{DoubtCause, Linked, Rating, SECOND_NS, SECTORS, Seat, Span, Trace, View};
+use reqpath_records::{DoubtCause, JOIN_PARTITIONS, Linked, Rating, SECOND_NS, Span, Trace, View, WorkerId};
 
-use super::envelope::{Envelope, LETTERS, NEWS, Part};
+use super::envelope::{Envelope, MESSAGES, NEWS, Part};
 use super::span::{Base, read_details};
-use super::{Encoder, Eye, Glossary, Sheet};
+use super::{Dictionary, Encoder, Eye, Sheet};
 use crate::Assembler;
 
 const RECORDED: &[u8] = include_bytes!("format-3.bin");
@@ -26,14 +26,18 @@ fn call(number: u32) -> [Span; 2] {
     })
 }
 
-/// Seat 0 has the callers and seat 1 the callees. `carry` gives what seat 0 gets in place of each of seat 1's messages.
+/// Worker 0 has the callers and worker 1 the callees. `carry` gives what worker 0 gets in place of each of worker 1's
+/// messages.
 fn assemble(mut carry: impl FnMut(Bytes) -> Bytes) -> Vec<Trace> {
     use reqpath_records::Fragment::{Lone, Request};
-    let sectors = (0..SECTORS).map(|sector| (sector, Seat(sector as u16 % 2)));
-    let view = std::sync::Arc::new(View::alone(Seat(0)).next([Seat(0), Seat(1)].into_iter().collect(), sectors));
-    let mut seats = [0, 1].map(|side| {
+    let join_partitions =
+        (0..JOIN_PARTITIONS).map(|join_partition| (join_partition, WorkerId(join_partition as u16 % 2)));
+    let view = std::sync::Arc::new(
+        View::alone(WorkerId(0)).next([WorkerId(0), WorkerId(1)].into_iter().collect(), join_partitions),
+    );
+    let mut workers = [0, 1].map(|side| {
         let mut assembler = Assembler::new(2, 0);
-        assembler.take_seat(Seat(side));
+        assembler.take_lease(WorkerId(side));
         assembler.enter_view(view.clone());
         let fragment = |span| match side {
             0 => Lone { call: span, why: reqpath_records::Parentless::Background },
@@ -46,10 +50,10 @@ fn assemble(mut carry: impl FnMut(Bytes) -> Bytes) -> Vec<Trace> {
     });
     let mut sealed = Vec::new();
     for side in (0..2).cycle().take(12) {
-        let step = seats[side].step(NOW_NS, NOW_NS);
+        let step = workers[side].step(NOW_NS, NOW_NS);
         sealed.extend(step.sealed);
         for (_, message) in step.outgoing {
-            seats[1 - side].receive(Seat(side as u16), if side == 1 { carry(message) } else { message }).unwrap();
+            workers[1 - side].receive(WorkerId(side as u16), if side == 1 { carry(message) } else { message }).unwrap();
         }
     }
     sealed.sort_by_key(|trace| trace.root().span.id);
@@ -83,13 +87,13 @@ fn record_messages() {
 }
 
 #[test]
-fn parts_and_letters_that_a_later_build_adds_are_passed_over() {
-    let mut letter = Writer::default();
-    [3 << 3 | 1, 3, 9, 9, 9].into_iter().for_each(|number| letter.number(number));
+fn parts_and_messages_that_a_later_build_adds_are_passed_over() {
+    let mut later_message = Writer::default();
+    [3 << 3 | 1, 3, 9, 9, 9].into_iter().for_each(|number| later_message.number(number));
     assert_whole(&assemble(|message| {
         let envelope = Envelope::open(&message).unwrap();
         let longer = Vec::from_iter(envelope.parts.iter().map(|part| match part.kind {
-            LETTERS => [&letter.0, part.bytes, &letter.0].concat(),
+            MESSAGES => [&later_message.0, part.bytes, &later_message.0].concat(),
             NEWS => [part.bytes, b"a new list"].concat(),
             _ => part.bytes.to_vec(),
         }));
@@ -110,12 +114,12 @@ fn so_is_a_field_that_it_adds_to_a_span() {
     more.number(42);
     out.extend(&more.0);
     let (text, mut read) = (&mut out.text(0), Span { start_ns: 0, end_ns: Some(9000), req_bytes: 0, ..call(0)[0] });
-    read_details(text, &Glossary::default(), &mut Base::default(), &mut read);
+    read_details(text, &Dictionary::default(), &mut Base::default(), &mut read);
     assert_eq!((read.id, read.end_ns, read.req_bytes, text.read(Eye::number)), (span.id, span.end_ns, 7, 42));
 }
 
 #[test]
-fn a_new_seat_is_not_told_the_names_of_long_gone_processes() {
+fn a_new_worker_is_not_told_the_names_of_long_gone_processes() {
     let accept = |assembler: &mut Assembler, numbers: std::ops::Range<u32>| {
         let (mut linked, why) = (Linked::empty("a".into()), reqpath_records::Parentless::Background);
         linked.fragments.extend(numbers.map(|number| {
@@ -127,8 +131,11 @@ fn a_new_seat_is_not_told_the_names_of_long_gone_processes() {
     let (mut assembler, later_ns) = (Assembler::new(1, 0), NOW_NS + 24 * 3600 * SECOND_NS);
     accept(&mut assembler, 0..1000);
     (NOW_NS..=later_ns).step_by(600 * SECOND_NS as usize).for_each(|now_ns| drop(assembler.step(now_ns, now_ns)));
-    let (seats, sectors) = ([Seat(0), Seat(1)].into_iter().collect(), (0..SECTORS).map(|sector| (sector, Seat(1))));
-    assembler.enter_view(View::alone(Seat(0)).next(seats, sectors).into());
+    let (workers, join_partitions) = (
+        [WorkerId(0), WorkerId(1)].into_iter().collect(),
+        (0..JOIN_PARTITIONS).map(|join_partition| (join_partition, WorkerId(1))),
+    );
+    assembler.enter_view(View::alone(WorkerId(0)).next(workers, join_partitions).into());
     accept(&mut assembler, 1000..1001);
     let messages = assembler.step(later_ns, later_ns).outgoing;
     let parts = messages.iter().flat_map(|(_, message)| Envelope::open(message).unwrap().parts);

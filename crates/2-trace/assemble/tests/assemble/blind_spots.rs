@@ -113,7 +113,7 @@ fn a_next_process_knows_the_blind_spots_of_a_long_requests_time() {
     linked.progress.blind_spots.push(spot(Blindness::UdpExchange, 50, 100..101));
     earlier.accept(&[&linked]);
     earlier.step(at_ns(10), at_ns(10));
-    later.take_lore(&earlier.lore());
+    later.take_assembler_checkpoint(&earlier.assembler_checkpoint());
     let step = |second| {
         let long = (second == 12).then(|| request(call(1, 250, 1, 1000, 11_000)[1], &[]));
         later.accept(&[&batch(1, at_ns(second), Vec::from_iter(long)).1]);

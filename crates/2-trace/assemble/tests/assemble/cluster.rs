@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use reqpath_assemble::{Assembler, Origin};
 use reqpath_records::{
-    Fragment, KnownHost, Linked, MILLISECOND_NS, Name, SECOND_NS, SECTORS, Seat, SpanId, Trace, View,
+    Fragment, JOIN_PARTITIONS, KnownHost, Linked, MILLISECOND_NS, Name, SECOND_NS, SpanId, Trace, View, WorkerId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -34,8 +34,8 @@ pub struct Cluster {
     view: Arc<View>,
     known: Vec<KnownHost>,
     /// By sender and recipient, each with its time of arrival.
-    links: BTreeMap<(Seat, Seat), VecDeque<(i64, Bytes)>>,
-    stalls_ns: BTreeMap<(Seat, Seat), i64>,
+    links: BTreeMap<(WorkerId, WorkerId), VecDeque<(i64, Bytes)>>,
+    stalls_ns: BTreeMap<(WorkerId, WorkerId), i64>,
     random: SmallRng,
 }
 
@@ -43,7 +43,7 @@ pub struct Member {
     pub assembler: Assembler,
     /// How long a batch takes from its agent to this assembler.
     pub lag_ns: i64,
-    seat: Seat,
+    worker_id: WorkerId,
     view: u64,
     /// When it notices the latest view.
     notices_ns: i64,
@@ -60,7 +60,7 @@ impl Cluster {
     /// One member for each entry of `shards`.
     pub fn new(shards: &[usize], seed: u64) -> Self {
         let (members, sealed, cpu, message_bytes, resent, known, links) = Default::default();
-        let (view, random) = (Arc::new(View::alone(Seat(0))), SmallRng::seed_from_u64(seed));
+        let (view, random) = (Arc::new(View::alone(WorkerId(0))), SmallRng::seed_from_u64(seed));
         let message_delay_ns_max = 2 * MILLISECOND_NS;
         let now_ns = i64::MIN;
         let mut cluster = Cluster {
@@ -78,26 +78,30 @@ impl Cluster {
             stalls_ns: BTreeMap::new(),
             random,
         };
-        shards.iter().for_each(|&shards| cluster.seat(shards));
+        shards.iter().for_each(|&shards| cluster.worker_id(shards));
         cluster.open_view(|_, _| true);
         cluster
     }
 
-    fn seat(&mut self, shards: usize) {
-        let seat = Seat(
-            self.members.iter().map(|member| member.seat.0).chain([self.view.number as u16 * 16]).max().unwrap() + 1,
+    fn worker_id(&mut self, shards: usize) {
+        let worker_id = WorkerId(
+            self.members.iter().map(|member| member.worker_id.0).chain([self.view.number as u16 * 16]).max().unwrap()
+                + 1,
         );
-        let mut assembler = Assembler::new(shards, seat.0);
-        assembler.take_seat(seat);
+        let mut assembler = Assembler::new(shards, worker_id.0);
+        assembler.take_lease(worker_id);
         self.known.iter().for_each(|host| assembler.know(host.clone()));
-        self.members.first().into_iter().for_each(|other| assembler.take_lore(&other.assembler.lore()));
+        self.members
+            .first()
+            .into_iter()
+            .for_each(|other| assembler.take_assembler_checkpoint(&other.assembler.assembler_checkpoint()));
         let (inputs, accepted, uncommitted, receipts) = Default::default();
         let (lag_ns, horizon_ns) = (self.random.random_range(300..800) * MILLISECOND_NS, i64::MIN);
         let (view, notices_ns) = (0, i64::MIN);
         self.members.push(Member {
             assembler,
             lag_ns,
-            seat,
+            worker_id,
             view,
             notices_ns,
             horizon_ns,
@@ -108,11 +112,13 @@ impl Cluster {
         });
     }
 
-    /// The sectors that `moves` picks go to random members, each of which notices in its own time.
-    fn open_view(&mut self, moves: impl Fn(usize, Seat) -> bool) {
-        let seats = self.members.iter().map(|member| member.seat).collect::<reqpath_records::Seats>();
-        let moved = (0..SECTORS).filter(|&sector| moves(sector, self.view.joiners[sector]));
-        self.view = self.view.next(seats, moved.map(|it| (it, seats.iter().choose(&mut self.random).unwrap()))).into();
+    /// The join partitions that `moves` picks go to random members, each of which notices in its own time.
+    fn open_view(&mut self, moves: impl Fn(usize, WorkerId) -> bool) {
+        let workers = self.members.iter().map(|member| member.worker_id).collect::<reqpath_records::WorkerIds>();
+        let moved =
+            (0..JOIN_PARTITIONS).filter(|&join_partition| moves(join_partition, self.view.joiners[join_partition]));
+        self.view =
+            self.view.next(workers, moved.map(|it| (it, workers.iter().choose(&mut self.random).unwrap()))).into();
         for member in &mut self.members {
             member.notices_ns = self.now_ns.saturating_add(self.random.random_range(0..=self.message_delay_ns_max));
             let later = std::mem::take(&mut member.receipts[1]);
@@ -154,16 +160,16 @@ impl Cluster {
         self.members.iter_mut().for_each(|member| member.inputs.make_contiguous().sort_by_key(|input| input.0));
     }
 
-    /// The member stops, and loses its seat after `silence_ns`. The others get what it had not sealed, as `relink`
+    /// The member stops, and loses its lease after `silence_ns`. The others get what it had not sealed, as `relink`
     /// leaves that. Returns how many of those spans had been shipped.
     pub fn lose(&mut self, index: usize, silence_ns: i64, mut relink: impl FnMut(&mut Linked)) -> usize {
         let mut lost = self.members.remove(index);
         // What it had sent is cut off at any point.
-        for (_, link) in self.links.iter_mut().filter(|((from, _), _)| *from == lost.seat) {
+        for (_, link) in self.links.iter_mut().filter(|((from, _), _)| *from == lost.worker_id) {
             link.truncate(self.random.random_range(0..=link.len()));
         }
         self.run_until(self.now_ns + silence_ns);
-        self.open_view(|_, joiner| joiner == lost.seat);
+        self.open_view(|_, joiner| joiner == lost.worker_id);
         let sealed: FxHashSet<SpanId> =
             self.sealed.iter().flat_map(|trace| &trace.spans).map(|it| it.span.id).collect();
         lost.accepted.extend(lost.inputs);
@@ -181,14 +187,14 @@ impl Cluster {
 
     /// What one member has sent to another, and sends meanwhile, arrives only after this long.
     pub fn stall(&mut self, from: usize, to: usize, lasting_ns: i64) {
-        self.stalls_ns.insert((self.members[from].seat, self.members[to].seat), self.now_ns + lasting_ns);
+        self.stalls_ns.insert((self.members[from].worker_id, self.members[to].worker_id), self.now_ns + lasting_ns);
     }
 
-    /// A new member takes some of the sectors, and others move too.
+    /// A new member takes some of the join partitions, and others move too.
     pub fn grow(&mut self) {
-        self.seat(2);
+        self.worker_id(2);
         let (one_in, view) = (self.members.len(), self.view.number as usize);
-        self.open_view(|sector, _| (sector + view).is_multiple_of(one_in));
+        self.open_view(|join_partition, _| (join_partition + view).is_multiple_of(one_in));
     }
 
     pub fn run_until(&mut self, until_ns: i64) {
@@ -228,7 +234,8 @@ impl Cluster {
                 member.horizon_ns = member.horizon_ns.max(now_ns - member.lag_ns);
                 inputs.extend(member.inputs.drain(..member.inputs.partition_point(|it| it.0 <= member.horizon_ns)));
             }
-            let flows = |ends: &(Seat, Seat)| ends.1 == member.seat && self.stalls_ns.get(ends) < Some(&now_ns);
+            let flows =
+                |ends: &(WorkerId, WorkerId)| ends.1 == member.worker_id && self.stalls_ns.get(ends) < Some(&now_ns);
             for (&(from, _), link) in self.links.iter_mut().filter(|(ends, _)| flows(ends)) {
                 while let Some((_, message)) = link.pop_front_if(|(arrives_ns, _)| *arrives_ns <= now_ns) {
                     member.assembler.receive(from, message).unwrap();
@@ -243,7 +250,7 @@ impl Cluster {
                 self.messages += 1;
                 self.message_bytes += message.len();
                 let arrives_ns = now_ns + self.random.random_range(1..=self.message_delay_ns_max);
-                self.links.entry((member.seat, to)).or_default().push_back((arrives_ns, message));
+                self.links.entry((member.worker_id, to)).or_default().push_back((arrives_ns, message));
             }
             // Copied, so that the assembler reuses its memory as it does when a store consumes its traces.
             member.uncommitted.extend(step.sealed.iter().cloned().zip(step.origins));
@@ -257,7 +264,7 @@ impl Cluster {
         let mut receipt = FxHashMap::<Name, Vec<u64>>::default();
         for member in &mut self.members {
             let (whole, broken): (Vec<_>, Vec<_>) =
-                member.uncommitted.drain(..).partition(|(_, origin)| origin.sources.is_within(&self.view.seats));
+                member.uncommitted.drain(..).partition(|(_, origin)| origin.sources.is_within(&self.view.workers));
             member.assembler.gather_again(&Vec::from_iter(broken.into_iter().map(|(_, origin)| origin)));
             for (mut trace, _) in whole {
                 trace

@@ -1,4 +1,4 @@
-//! What seats tell each other of their hosts.
+//! What workers tell each other of their hosts.
 
 use reqpath_records::{HostProgress, Linked, MILLISECOND_NS, Name, SECOND_NS};
 
@@ -35,7 +35,7 @@ fn thirty_times_the_hosts_cost_hardly_more_messages() {
 }
 
 #[test]
-fn a_missing_side_waits_for_its_own_host_and_not_for_the_late_ones_of_that_seat() {
+fn a_missing_side_waits_for_its_own_host_and_not_for_the_late_ones_of_that_worker() {
     let sides = |number: u32| call(number, 1, 2, 100 * i64::from(number), 100 * i64::from(number) + 5);
     let joined = (1..100).map(sides).flat_map(|[client, server]| [lone(client), request(server, &[])]);
     let mut cluster =
@@ -59,16 +59,16 @@ fn a_host_that_falls_silent_is_not_carried_on_by_its_cohort() {
 }
 
 #[test]
-fn among_many_seats_progress_alone_goes_five_times_a_second_and_still_proves_a_side_missing() {
-    const SEATS: usize = 50;
+fn among_many_workers_progress_alone_goes_five_times_a_second_and_still_proves_a_side_missing() {
+    const WORKERS: usize = 50;
     let mut inputs = [shipped(vec![lone(call(1, 1, 2, 20_000, 20_005)[0])], |_| true), bystanders(200)].concat();
     inputs.sort_by_key(|input| input.0);
-    let mut cluster = Cluster::new(&[1; SEATS], 0);
+    let mut cluster = Cluster::new(&[1; WORKERS], 0);
     cluster.start(inputs);
     cluster.run_until(START_NS + 10 * SECOND_NS);
     let before = cluster.messages;
     cluster.run_until(START_NS + 20 * SECOND_NS);
-    assert!(cluster.messages - before <= 10 * 5 * SEATS * (SEATS - 1));
+    assert!(cluster.messages - before <= 10 * 5 * WORKERS * (WORKERS - 1));
     cluster.run_until(START_NS + 29 * SECOND_NS);
     assert_eq!(outline(&cluster.sealed), ["2 callee_missing:h2"]);
 }

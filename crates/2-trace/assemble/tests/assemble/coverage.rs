@@ -322,7 +322,7 @@ fn a_next_process_knows_every_loss_and_pause_of_a_long_requests_time() {
     linked.progress.uncovered = vec![loss, pause.as_pause(), last.as_pause()];
     earlier.accept(&[&linked]);
     earlier.step(at_ns(10), at_ns(10));
-    later.take_lore(&earlier.lore());
+    later.take_assembler_checkpoint(&earlier.assembler_checkpoint());
     let requests = [(1, 1000, 3000), (2, 4000, 6000), (3, 9000, 11_000)];
     let requests = requests.map(|(number, from_ms, until_ms)| request(call(number, 250, 1, from_ms, until_ms)[1], &[]));
     let step = |second| {
@@ -342,8 +342,8 @@ fn a_new_process_does_not_doubt_a_host_that_died_later_than_the_call() {
     for second in 1..20 {
         let now_ns = START_NS + second * SECOND_NS;
         if second == 11 {
-            let lore = std::mem::replace(&mut assembler, Assembler::new(1, 0)).lore();
-            assembler.take_lore(&lore);
+            let assembler_checkpoint = std::mem::replace(&mut assembler, Assembler::new(1, 0)).assembler_checkpoint();
+            assembler.take_assembler_checkpoint(&assembler_checkpoint);
         }
         [1, 2].into_iter().filter(|_| second % 10 == 1).for_each(|host| assembler.know(known(host)));
         let calls = Vec::from_iter((second == 12).then(|| lone(call(1, 1, 200, 6000, 6010)[0])));
@@ -382,7 +382,7 @@ fn a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_twice() {
 }
 
 #[test]
-fn a_call_through_a_nat_is_joined_by_a_seat_that_never_heard_the_clock_that_timed_it() {
+fn a_call_through_a_nat_is_joined_by_a_worker_that_never_heard_the_clock_that_timed_it() {
     for by_ns in [-20 * SECOND_NS, 20 * SECOND_NS] {
         let [client, server] = behind_nat(call(1, 1, 2, 1000, 1010));
         let mut inputs = shipped(vec![lone(client), request(server, &[])], |progress| {

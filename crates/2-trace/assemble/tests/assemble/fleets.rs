@@ -115,7 +115,7 @@ fn a_backlog_on_one_member_makes_traces_late_but_keeps_them_whole() {
 }
 
 #[test]
-fn seats_come_and_go_and_each_trace_is_still_sealed_once_and_whole() {
+fn workers_come_and_go_and_each_trace_is_still_sealed_once_and_whole() {
     for seed in 0..60 {
         let fleet = Fleet::simulate("tiny", &Options { seconds: Some(20.0), ..Options::seeded(seed) });
         let (mut cluster, random) = (Cluster::new(&[1, 2, 3, 1, 2], seed), &mut SmallRng::seed_from_u64(seed));
@@ -142,9 +142,9 @@ fn seats_come_and_go_and_each_trace_is_still_sealed_once_and_whole() {
     }
 }
 
-/// The next owner gives calls to other requests, so the trees that the lost seat's fragments were in are wrong.
+/// The next owner gives calls to other requests, so the trees that the lost worker's fragments were in are wrong.
 #[test]
-fn a_lost_seat_is_linked_differently_and_each_span_is_still_sealed_once() {
+fn a_lost_worker_is_linked_differently_and_each_span_is_still_sealed_once() {
     let relink = |linked: &mut Linked| {
         let mut taken = Vec::new();
         for fragment in &mut linked.fragments {
@@ -177,7 +177,7 @@ fn a_loss_makes_the_others_send_again_in_proportion_to_what_it_held() {
         cluster.run_until(cluster.now_ns + SECOND_NS);
         resent += cluster.resent as usize;
     }
-    assert!((1..5 * lost_spans).contains(&resent), "{resent} letters for {lost_spans} spans");
+    assert!((1..5 * lost_spans).contains(&resent), "{resent} messages for {lost_spans} spans");
 }
 
 #[test]

@@ -42,12 +42,12 @@ fn named(method: &str, sides: [Span; 2]) -> [Span; 2] {
 }
 
 impl Scene {
-    fn know_hosts(&self, seat: &mut Assembler, second: i64) {
+    fn know_hosts(&self, worker_id: &mut Assembler, second: i64) {
         for (host, addresses) in [(1, &[1][..]), (2, &[2, 102])] {
             let gone_ns = (host == 2 && self.stops_cleanly && second > DEATH_S).then(|| at_ns(DEATH_S));
             let until_ns = gone_ns.map_or(i64::MAX, |_| at_ns(GONE_S));
             let addresses = addresses.iter().map(|&it| ([10, 0, 0, it].into(), i64::MIN, until_ns)).collect();
-            seat.know(KnownHost { name: host_name(host), since_ns: START_NS, gone_ns, addresses });
+            worker_id.know(KnownHost { name: host_name(host), since_ns: START_NS, gone_ns, addresses });
         }
     }
 
@@ -71,22 +71,23 @@ impl Scene {
 
     /// The balancer's requests, each after the seconds for which host 2 had been silent.
     fn play(&self) -> Vec<(i64, Trace)> {
-        let (mut seat, mut sealed) = (Assembler::new(1, 0), Vec::new());
-        self.know_hosts(&mut seat, 0);
+        let (mut worker_id, mut sealed) = (Assembler::new(1, 0), Vec::new());
+        self.know_hosts(&mut worker_id, 0);
         for second in 1..self.until_s {
             if self.restart_s == Some(second) {
-                let lore = std::mem::replace(&mut seat, Assembler::new(1, 0)).lore();
-                self.know_hosts(&mut seat, second);
-                seat.take_lore(&lore);
+                let assembler_checkpoint =
+                    std::mem::replace(&mut worker_id, Assembler::new(1, 0)).assembler_checkpoint();
+                self.know_hosts(&mut worker_id, second);
+                worker_id.take_assembler_checkpoint(&assembler_checkpoint);
             }
             let [of_living, of_dying] = self.fragments(second);
-            seat.accept(&[&batch(1, at_ns(second), of_living).1]);
+            worker_id.accept(&[&batch(1, at_ns(second), of_living).1]);
             if second <= DEATH_S {
                 let (_, mut linked) = batch(2, at_ns(second), of_dying);
                 linked.progress.last = self.stops_cleanly && second == DEATH_S;
-                seat.accept(&[&linked]);
+                worker_id.accept(&[&linked]);
             }
-            sealed.extend(seat.step(at_ns(second), at_ns(second)).sealed);
+            sealed.extend(worker_id.step(at_ns(second), at_ns(second)).sealed);
         }
         let dated = sealed.into_iter().map(|trace| ((trace.root().start_ns - at_ns(DEATH_S)) / SECOND_NS, trace));
         Vec::from_iter(dated.filter(|(silent_s, _)| *silent_s >= self.reused_s - DEATH_S))
@@ -115,15 +116,15 @@ fn a_silent_hosts_usual_calls_are_its_own_for_half_a_minute() {
 
 #[test]
 fn a_host_that_is_heard_again_after_an_hour_has_its_addresses_back() {
-    let mut seat = Assembler::new(1, 0);
-    PLAIN.know_hosts(&mut seat, 0);
+    let mut worker_id = Assembler::new(1, 0);
+    PLAIN.know_hosts(&mut worker_id, 0);
     let step = |second: i64| {
         let calls = [3700, 3800].iter().filter(|&&it| it == second);
         let calls = calls.map(|_| call(second as u32, 1, 2, 1000 * second - 500, 1000 * second - 490)[0]);
         let calls = calls.map(|call| lone(Span { peer: Endpoint { port: second as u16, ..call.peer }, ..call }));
-        seat.accept(&[&batch(1, at_ns(second), calls.collect()).1]);
-        seat.accept(&[&batch(2, at_ns(second), Vec::new()).1][..usize::from(!(DEATH_S..3750).contains(&second))]);
-        seat.step(at_ns(second), at_ns(second)).sealed
+        worker_id.accept(&[&batch(1, at_ns(second), calls.collect()).1]);
+        worker_id.accept(&[&batch(2, at_ns(second), Vec::new()).1][..usize::from(!(DEATH_S..3750).contains(&second))]);
+        worker_id.step(at_ns(second), at_ns(second)).sealed
     };
     assert_eq!(crate::scenes::outline(&Vec::from_iter((1..3820).flat_map(step))), ["7400", "7600 callee_missing:h2"]);
 }

@@ -6,8 +6,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use reqpath_assemble::Assembler;
 use reqpath_records::{
-    ClockAnchor, Endpoint, Fragment, Lapse, MILLISECOND_NS, Parentless, Rating, RunnerUp, SECOND_NS, SECTORS, Seat,
-    Span, SpanId, Trace, Uncovered, View,
+    ClockAnchor, Endpoint, Fragment, JOIN_PARTITIONS, Lapse, MILLISECOND_NS, Parentless, Rating, RunnerUp, SECOND_NS,
+    Span, SpanId, Trace, Uncovered, View, WorkerId,
 };
 
 use crate::cluster::{Cluster, Input};
@@ -156,32 +156,33 @@ fn every_span_leaves_once_and_unchanged_with_its_fragment() {
     }
 }
 
-fn seated(me: u16, seats: u16) -> Assembler {
+fn working(me: u16, workers: u16) -> Assembler {
     let mut assembler = Assembler::new(2, 0);
-    let sectors = (0..SECTORS).map(|sector| (sector, Seat(sector as u16 % seats)));
-    assembler.take_seat(Seat(me));
-    assembler.enter_view(View::alone(Seat(0)).next((0..seats).map(Seat).collect(), sectors).into());
+    let join_partitions =
+        (0..JOIN_PARTITIONS).map(|join_partition| (join_partition, WorkerId(join_partition as u16 % workers)));
+    assembler.take_lease(WorkerId(me));
+    assembler.enter_view(View::alone(WorkerId(0)).next((0..workers).map(WorkerId).collect(), join_partitions).into());
     assembler
 }
 
 #[test]
 fn a_damaged_message_is_refused() {
-    let (mut generator, mut sender) = (Generator::new(1), seated(0, 2));
+    let (mut generator, mut sender) = (Generator::new(1), working(0, 2));
     (0..20).for_each(|_| sender.accept(&[&generator.input(START_NS).1]));
     let (_, message) = sender.step(START_NS, START_NS).outgoing.remove(0);
-    let mut recipient = seated(1, 2);
-    assert!(recipient.receive(Seat(0), message.clone()).is_ok());
-    assert!((0..message.len()).all(|length| recipient.receive(Seat(0), message.slice(..length)).is_err()));
+    let mut recipient = working(1, 2);
+    assert!(recipient.receive(WorkerId(0), message.clone()).is_ok());
+    assert!((0..message.len()).all(|length| recipient.receive(WorkerId(0), message.slice(..length)).is_err()));
     for at in 0..message.len() {
         let mut damaged = message.to_vec();
         damaged[at] ^= 1 << generator.random.random_range(0..8);
-        assert!(recipient.receive(Seat(0), Bytes::from(damaged)).is_err());
+        assert!(recipient.receive(WorkerId(0), Bytes::from(damaged)).is_err());
     }
 }
 
 #[test]
-fn an_idle_seat_sends_nothing() {
-    let mut assembler = seated(0, 3);
+fn an_idle_worker_sends_nothing() {
+    let mut assembler = working(0, 3);
     assert_eq!(assembler.step(START_NS, START_NS).outgoing.len(), 2);
     assert_eq!(assembler.step(START_NS + 1, START_NS).outgoing.len(), 0);
 }

@@ -1,9 +1,9 @@
-//! Spans that come long after their time, or to a seat that knows little.
+//! Spans that come long after their time, or to a worker that knows little.
 
 use reqpath_assemble::{Assembler, Backlog, ForgottenCalls, Holder};
 use reqpath_records::{
-    ClockAnchor, Endpoint, Fragment, Instance, Kind, KnownHost, Lapse, MILLISECOND_NS, SECOND_NS, SECTORS, Seat, Span,
-    SpanId, Trace, Uncovered, View,
+    ClockAnchor, Endpoint, Fragment, Instance, JOIN_PARTITIONS, Kind, KnownHost, Lapse, MILLISECOND_NS, SECOND_NS,
+    Span, SpanId, Trace, Uncovered, View, WorkerId,
 };
 
 use crate::cluster::Cluster;
@@ -13,7 +13,7 @@ use crate::scenes::{
     through_virtual_ip,
 };
 
-/// One seat, which takes a step in each of these seconds once `feed` has had its turn.
+/// One worker, which takes a step in each of these seconds once `feed` has had its turn.
 fn play(seconds: std::ops::Range<i64>, mut feed: impl FnMut(&mut Assembler, i64)) -> Vec<Trace> {
     let mut assembler = Assembler::new(1, 0);
     let step = |second| {
@@ -33,26 +33,31 @@ fn report(assembler: &mut Assembler, host: u8, second: i64, fragments: impl Into
     assembler.accept(&[&batch(host, at_ns(second), fragments.into_iter().collect()).1]);
 }
 
-/// The seat begins in second 20. The first request's call was sealed before that, and the caller is 3 s late.
+/// The worker begins in second 20. The first request's call was sealed before that, and the caller is 3 s late.
 #[test]
-fn a_request_from_before_a_seats_time_does_not_prove_its_connection_to_have_no_agent() {
+fn a_request_from_before_a_workers_time_does_not_prove_its_connection_to_have_no_agent() {
     let [[_, old], [client, new]] = [(1, 5000), (2, 30_000)].map(|(number, from_ms)| {
         let [client, server] = behind_nat(call(number, 2, 1, from_ms, from_ms + 5));
         [lone(client), request(Span { peer: Endpoint { port: 1, ..server.peer }, ..server }, &[])]
     });
-    let traces = play(20..50, |seat, second| {
-        report(seat, 1, second, [(21, &old), (31, &new)].iter().filter(|it| it.0 == second).map(|it| it.1.clone()));
-        report(seat, 2, second - 3, (second == 34).then(|| client.clone()));
+    let traces = play(20..50, |worker_id, second| {
+        report(
+            worker_id,
+            1,
+            second,
+            [(21, &old), (31, &new)].iter().filter(|it| it.0 == second).map(|it| it.1.clone()),
+        );
+        report(worker_id, 2, second - 3, (second == 34).then(|| client.clone()));
     });
     assert_eq!(outline(&traces[1..]), ["4 5"]);
 }
 
 #[test]
-fn a_call_from_before_a_seats_time_is_in_doubt_at_a_new_address_if_monitored_hosts_serve_such_calls() {
+fn a_call_from_before_a_workers_time_is_in_doubt_at_a_new_address_if_monitored_hosts_serve_such_calls() {
     let calls = [call(1, 1, 200, 5000, 5005)[0], Span { method: "SELECT".into(), ..call(2, 1, 201, 5000, 5005)[0] }];
-    let traces = play(20..50, |seat, second| {
-        report(seat, 1, second, calls.map(lone).into_iter().filter(|_| second == 21));
-        report(seat, 2, second, (second == 21).then(|| request(call(3, 250, 2, 20_000, 20_005)[1], &[])));
+    let traces = play(20..50, |worker_id, second| {
+        report(worker_id, 1, second, calls.map(lone).into_iter().filter(|_| second == 21));
+        report(worker_id, 2, second, (second == 21).then(|| request(call(3, 250, 2, 20_000, 20_005)[1], &[])));
     });
     assert_eq!(outline(&traces), ["2 peer_unproven", "4", "7"]);
 }
@@ -67,35 +72,35 @@ fn a_request_does_not_deny_a_call_that_passed_for_outside_and_is_forgotten() {
 #[test]
 fn a_request_that_is_dated_an_hour_ahead_does_not_pass_as_in_time() {
     let ahead = request(call(1, 250, 1, 3_600_000, 3_600_005)[1], &[]);
-    let traces = play(0..20, |seat, second| report(seat, 1, second, (second == 1).then(|| ahead.clone())));
+    let traces = play(0..20, |worker_id, second| report(worker_id, 1, second, (second == 1).then(|| ahead.clone())));
     assert_eq!(outline(&traces), ["3 late"]);
 }
 
 /// Host 2 was prompt until second 20. A next owner then links it again from second 2, and has a backlog of it.
 #[test]
 fn a_host_is_not_named_for_a_time_that_it_reported_before_it_was_linked_again() {
-    let traces = play(0..40, |seat, second| {
-        report(seat, 1, second, (second == 22).then(|| lone(call(1, 1, 200, 5000, 5005)[0])));
-        report(seat, 2, if second <= 20 { second } else { 2 }, None);
+    let traces = play(0..40, |worker_id, second| {
+        report(worker_id, 1, second, (second == 22).then(|| lone(call(1, 1, 200, 5000, 5005)[0])));
+        report(worker_id, 2, if second <= 20 { second } else { 2 }, None);
         let backlog = Backlog { held_by: Holder::Agent, awaited_until_ns: i64::MIN };
-        seat.note_backlogs(Vec::from_iter((second > 20).then_some((host_name(2), backlog))));
+        worker_id.note_backlogs(Vec::from_iter((second > 20).then_some((host_name(2), backlog))));
     });
     assert_eq!(outline(&traces), ["2 peer_unproven"]);
 }
 
-/// The callee's trace is lost with a seat in second 6, and its host is taken over only in second 11.
+/// The callee's trace is lost with a worker in second 6, and its host is taken over only in second 11.
 #[test]
 fn a_callee_that_is_linked_again_after_its_deadline_still_names_the_call_that_gave_it_up() {
     let [client, server] = call(1, 1, 2, 1000, 1100);
     let client = Span { end_ns: Some(client.start_ns + 1000), status: 0, error: Some(true), ..client };
-    let mut view = View::alone(Seat::default());
-    let traces = play(0..30, |seat, second| {
+    let mut view = View::alone(WorkerId::default());
+    let traces = play(0..30, |worker_id, second| {
         if [0, 6].contains(&second) {
-            view = view.next(view.seats, []);
-            seat.enter_view(view.clone().into());
+            view = view.next(view.workers, []);
+            worker_id.enter_view(view.clone().into());
         }
-        report(seat, 1, second, (second == 2).then(|| lone(client)));
-        report(seat, 2, second, [2, 11].contains(&second).then(|| request(server, &[])));
+        report(worker_id, 1, second, (second == 2).then(|| lone(client)));
+        report(worker_id, 2, second, [2, 11].contains(&second).then(|| request(server, &[])));
     });
     assert_eq!(traces[2].caused_by.map(|cause| cause.span), Some(SpanId(2)));
 }
@@ -104,16 +109,23 @@ fn a_callee_that_is_linked_again_after_its_deadline_still_names_the_call_that_ga
 fn a_sealed_call_that_a_next_owner_announces_as_open_is_still_named_by_its_callee() {
     let [client, server] = call(1, 1, 2, 1000, 9000);
     let sealed = Span { end_ns: Some(at_ns(2)), status: 0, error: Some(true), ..client };
-    let traces = play(3..30, |seat, second| {
+    let traces = play(3..30, |worker_id, second| {
         if second == 3 {
-            let alone = View::alone(Seat::default());
-            seat.enter_view(alone.next(alone.seats, (0..SECTORS).map(|sector| (sector, Seat::default()))).into());
-            seat.announce_again(0, &[], &[sealed]);
+            let alone = View::alone(WorkerId::default());
+            worker_id.enter_view(
+                alone
+                    .next(
+                        alone.workers,
+                        (0..JOIN_PARTITIONS).map(|join_partition| (join_partition, WorkerId::default())),
+                    )
+                    .into(),
+            );
+            worker_id.announce_again(0, &[], &[sealed]);
         }
         let (_, mut linked) = batch(1, at_ns(second), Vec::new());
         linked.unfinished.extend((second == 4).then_some(Span { end_ns: None, ..client }));
-        seat.accept(&[&linked]);
-        report(seat, 2, second, (second == 10).then(|| request(server, &[])));
+        worker_id.accept(&[&linked]);
+        report(worker_id, 2, second, (second == 10).then(|| request(server, &[])));
     });
     assert_eq!((outline(&traces), traces[0].caused_by.map(|cause| cause.span)), (vec!["3".into()], Some(SpanId(2))));
 }
@@ -122,20 +134,27 @@ fn a_sealed_call_that_a_next_owner_announces_as_open_is_still_named_by_its_calle
 #[test]
 fn a_lenders_call_is_still_sealed_after_a_next_owner_has_written_it_off() {
     let client = Span { status: 0, error: Some(true), ..call(1, 1, 2, 1000, 1100)[0] };
-    let traces = play(0..30, |seat, second| {
+    let traces = play(0..30, |worker_id, second| {
         if second == 0 {
-            let alone = View::alone(Seat::default());
-            seat.enter_view(alone.next(alone.seats, (0..SECTORS).map(|sector| (sector, Seat::default()))).into());
-            seat.know(KnownHost { name: host_name(2), ..greeted(client.peer, i64::MAX) });
+            let alone = View::alone(WorkerId::default());
+            worker_id.enter_view(
+                alone
+                    .next(
+                        alone.workers,
+                        (0..JOIN_PARTITIONS).map(|join_partition| (join_partition, WorkerId::default())),
+                    )
+                    .into(),
+            );
+            worker_id.know(KnownHost { name: host_name(2), ..greeted(client.peer, i64::MAX) });
         }
-        report(seat, 1, second, (second == 2).then(|| lone(client)));
-        report(seat, 2, if second < 6 { 0 } else { second }, None);
-        seat.announce_again(0, &[], &[client][..usize::from(second == 4)]);
+        report(worker_id, 1, second, (second == 2).then(|| lone(client)));
+        report(worker_id, 2, if second < 6 { 0 } else { second }, None);
+        worker_id.announce_again(0, &[], &[client][..usize::from(second == 4)]);
     });
     assert_eq!(outline(&traces), ["2 sealed_apart"]);
 }
 
-/// Their host has forgotten such calls up to second 10, and a seat is added in second 20.
+/// Their host has forgotten such calls up to second 10, and a worker is added in second 20.
 #[test]
 fn a_long_request_whose_call_may_be_forgotten_does_not_pass_for_a_users() {
     let long = |number, method: &str, from_ms| {
@@ -170,97 +189,97 @@ fn greeted(address: Endpoint, until_ns: i64) -> KnownHost {
 fn an_agent_that_crashed_before_its_first_batch_does_not_vouch_for_that_time() {
     let [_, server] = call(1, 2, 1, 4500, 4510);
     for (first_report_s, expected) in [(2, "3"), (7, "3 caller_missing:h2")] {
-        let traces = play(0..20, |seat, second| {
+        let traces = play(0..20, |worker_id, second| {
             if second == 1 {
-                seat.know(greeted(server.peer, i64::MAX));
+                worker_id.know(greeted(server.peer, i64::MAX));
             }
-            report(seat, 1, second, (second == 5).then(|| request(server, &[])));
+            report(worker_id, 1, second, (second == 5).then(|| request(server, &[])));
             let (_, mut linked) = batch(2, at_ns(second), Vec::new());
             linked.progress.is_declared = true;
-            seat.accept(&[&linked][..usize::from(second >= first_report_s)]);
+            worker_id.accept(&[&linked][..usize::from(second >= first_report_s)]);
         });
         assert_eq!(outline(&traces), [expected]);
     }
 }
 
 #[test]
-fn a_namesake_that_has_only_greeted_is_not_taken_for_a_machine_with_no_agent() {
+fn a_clashing_agent_that_has_only_greeted_is_not_taken_for_a_machine_with_no_agent() {
     let [client, server] = call(1, 2, 1, 4500, 4510);
     for (kept_ms, comes_s, expected) in [(200, 10, "2 3"), (200, 99, "3 peer_unproven"), (2000, 99, "3")] {
-        let traces = play(0..20, |seat, second| {
+        let traces = play(0..20, |worker_id, second| {
             if second == 1 {
-                seat.know(greeted(server.peer, at_ns(1) + kept_ms * MILLISECOND_NS));
+                worker_id.know(greeted(server.peer, at_ns(1) + kept_ms * MILLISECOND_NS));
             }
-            report(seat, 1, second, (second == 5).then(|| request(server, &[])));
-            report(seat, 2, second, (second == comes_s).then(|| lone(client)));
+            report(worker_id, 1, second, (second == 5).then(|| request(server, &[])));
+            report(worker_id, 2, second, (second == comes_s).then(|| lone(client)));
         });
         assert_eq!(outline(&traces), [expected]);
     }
 }
 
-fn call_to_a_greeted_namesake_behind_a_virtual_ip() -> Vec<Trace> {
+fn call_to_a_greeted_clashing_agent_behind_a_virtual_ip() -> Vec<Trace> {
     let [client, server] = behind_nat(call(1, 1, 2, 4500, 4510));
-    play(0..20, |seat, second| {
+    play(0..20, |worker_id, second| {
         if second == 1 {
-            seat.know(greeted(server.local, at_ns(1) + 200 * MILLISECOND_NS));
+            worker_id.know(greeted(server.local, at_ns(1) + 200 * MILLISECOND_NS));
         }
-        report(seat, 1, second, (second == 5).then(|| lone(client)));
-        report(seat, 2, second, (second == 10).then(|| request(server, &[])));
+        report(worker_id, 1, second, (second == 5).then(|| lone(client)));
+        report(worker_id, 2, second, (second == 10).then(|| request(server, &[])));
     })
 }
 
 #[test]
-fn a_namesake_that_has_only_greeted_is_noted_behind_a_virtual_ip() {
-    let trace = &call_to_a_greeted_namesake_behind_a_virtual_ip()[0];
+fn a_clashing_agent_that_has_only_greeted_is_noted_behind_a_virtual_ip() {
+    let trace = &call_to_a_greeted_clashing_agent_behind_a_virtual_ip()[0];
     assert!(trace.notes == ["unheard_agent:h2".into()] && trace.confidence < Some(0.9), "{trace:?}");
 }
 
 #[test]
 #[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_a_namesake_that_has_only_greeted_is_missed_behind_a_virtual_ip() {
-    let traces = call_to_a_greeted_namesake_behind_a_virtual_ip();
+fn known_issue_a_clashing_agent_that_has_only_greeted_is_missed_behind_a_virtual_ip() {
+    let traces = call_to_a_greeted_clashing_agent_behind_a_virtual_ip();
     assert!(!traces[0].is_complete() || traces.len() == 1, "a damaged trace is complete");
 }
 
 /// One of host 2's agents is silent from that time on.
-fn report_without_a_namesake(seat: &mut Assembler, since_ns: i64, second: i64, fragment: Option<Fragment>) {
+fn report_without_a_clashing_agent(worker_id: &mut Assembler, since_ns: i64, second: i64, fragment: Option<Fragment>) {
     let (_, mut linked) = batch(2, at_ns(second), Vec::from_iter(fragment));
     let instance = Some(Instance::named("h2", "", ""));
     let hole = Uncovered { lapse: Lapse::Missing, instance, ..Uncovered::declared(since_ns, at_ns(second)) };
     linked.progress.anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
     linked.progress.uncovered.extend((since_ns < hole.until_ns).then_some(hole));
-    seat.accept(&[&linked]);
+    worker_id.accept(&[&linked]);
 }
 
 #[test]
-fn a_namesakes_last_call_is_not_denied_because_the_others_clock_is_a_little_behind() {
+fn a_clashing_agents_last_call_is_not_denied_because_the_others_clock_is_a_little_behind() {
     let [_, server] = call(1, 2, 2, 4500, 4501);
-    let traces = play(0..20, |seat, second| {
+    let traces = play(0..20, |worker_id, second| {
         let served = (second == 5).then(|| request(server, &[]));
-        report_without_a_namesake(seat, server.start_ns + 90 * MILLISECOND_NS, second, served);
+        report_without_a_clashing_agent(worker_id, server.start_ns + 90 * MILLISECOND_NS, second, served);
     });
     assert_eq!(outline(&traces), ["3 agent_silent:h2 caller_missing:h2"]);
 }
 
-/// The seat begins in second 20, before the call's deadline.
+/// The worker begins in second 20, before the call's deadline.
 #[test]
-fn a_namesake_that_returns_does_not_deny_a_call_that_an_earlier_seat_let_go() {
+fn a_clashing_agent_that_returns_does_not_deny_a_call_that_an_earlier_worker_let_go() {
     let [client, server] = call(1, 1, 2, 15_000, 15_010);
-    let traces = play(20..40, |seat, second| {
-        seat.know(KnownHost { name: host_name(1), ..greeted(client.local, i64::MAX) });
-        report(seat, 1, second, None);
-        report_without_a_namesake(seat, at_ns(5), second, (second == 25).then(|| request(server, &[])));
+    let traces = play(20..40, |worker_id, second| {
+        worker_id.know(KnownHost { name: host_name(1), ..greeted(client.local, i64::MAX) });
+        report(worker_id, 1, second, None);
+        report_without_a_clashing_agent(worker_id, at_ns(5), second, (second == 25).then(|| request(server, &[])));
     });
     assert_eq!(outline(&traces), ["3 caller_apart"]);
 }
 
 #[test]
-fn a_new_seat_doubts_a_new_address_beside_a_silent_namesake_whose_services_it_never_met() {
+fn a_new_worker_doubts_a_new_address_beside_a_silent_clashing_agent_whose_services_it_never_met() {
     let [client, _] = behind_nat(call(1, 1, 2, 18_000, 18_010));
     for (silent_since_s, expected) in [(5, "2 peer_unproven"), (30, "2")] {
-        let traces = play(20..40, |seat, second| {
-            report(seat, 1, second, (second == 21).then(|| lone(client)));
-            report_without_a_namesake(seat, at_ns(silent_since_s), second, None);
+        let traces = play(20..40, |worker_id, second| {
+            report(worker_id, 1, second, (second == 21).then(|| lone(client)));
+            report_without_a_clashing_agent(worker_id, at_ns(silent_since_s), second, None);
         });
         assert_eq!(outline(&traces), [expected]);
     }
@@ -270,27 +289,27 @@ fn a_new_seat_doubts_a_new_address_beside_a_silent_namesake_whose_services_it_ne
 fn a_call_is_not_denied_while_a_repeat_may_yet_bring_its_batch() {
     let [_, server] = call(1, 2, 1, 4500, 4510);
     for (lapse, expected) in [(Lapse::Missing, "3 caller_apart"), (Lapse::Dropped, "3 caller_missing:h2")] {
-        let traces = play(0..20, |seat, second| {
-            seat.know(greeted(server.peer, i64::MAX));
-            report(seat, 1, second, (second == 7).then(|| request(server, &[])));
+        let traces = play(0..20, |worker_id, second| {
+            worker_id.know(greeted(server.peer, i64::MAX));
+            report(worker_id, 1, second, (second == 7).then(|| request(server, &[])));
             let (_, mut linked) = batch(2, at_ns(second), Vec::new());
             let hole = Uncovered { lapse, ..Uncovered::declared(at_ns(3), at_ns(6)) };
             linked.progress.uncovered.extend((second == 6).then_some(hole));
-            seat.accept(&[&linked]);
+            worker_id.accept(&[&linked]);
         });
         assert_eq!(outline(&traces), [expected]);
     }
 }
 
 #[test]
-fn a_seat_tells_of_a_span_that_still_waits_when_its_trace_is_due() {
+fn a_worker_tells_of_a_span_that_still_waits_when_its_trace_is_due() {
     let [client, _] = call(1, 1, 2, 4000, 4010);
     for (comes_s, is_ever_overdue) in [(5, false), (11, true), (20, true)] {
         let mut overdue_s = Vec::new();
-        let traces = play(0..40, |seat, second| {
-            seat.know(greeted(client.peer, i64::MAX));
-            report(seat, 1, second, (second == comes_s).then(|| lone(client)));
-            overdue_s.extend(seat.overdue_since_ns().filter(|&ns| ns <= client.last_ns()).map(|_| second));
+        let traces = play(0..40, |worker_id, second| {
+            worker_id.know(greeted(client.peer, i64::MAX));
+            report(worker_id, 1, second, (second == comes_s).then(|| lone(client)));
+            overdue_s.extend(worker_id.overdue_since_ns().filter(|&ns| ns <= client.last_ns()).map(|_| second));
         });
         let sealed_s = (traces[0].id.assembled_ns() - START_NS) / SECOND_NS;
         assert!((comes_s.max(14) + 1..=sealed_s).all(|second| overdue_s.contains(&second)), "{overdue_s:?}");
@@ -299,14 +318,14 @@ fn a_seat_tells_of_a_span_that_still_waits_when_its_trace_is_due() {
 }
 
 /// A backlog, in which host 1 lists a call as open, loses it in a restore, and says its farewell in second 30.
-fn callee_of_a_vanished_call(seated_s: i64) -> Vec<String> {
+fn callee_of_a_vanished_call(leased_s: i64) -> Vec<String> {
     let [client, server] = call(1, 1, 2, 4000, 4010);
-    let traces = play(seated_s..60, |seat, second| {
+    let traces = play(leased_s..60, |worker_id, second| {
         let (_, mut linked) = batch(1, at_ns(if second == 40 { 4 } else { 30 }), Vec::new());
         linked.unfinished.extend((second == 40).then_some(Span { end_ns: None, ..client }));
         linked.progress.last = second == 41;
-        seat.accept(&[&linked][..usize::from(second <= 41)]);
-        report(seat, 2, second, (second == 40).then(|| request(server, &[])));
+        worker_id.accept(&[&linked][..usize::from(second <= 41)]);
+        report(worker_id, 2, second, (second == 40).then(|| request(server, &[])));
     });
     outline(&traces)
 }
@@ -317,15 +336,16 @@ fn an_agent_that_stopped_long_after_its_call_vanished_is_not_called_silent() {
 }
 
 #[test]
-fn nor_is_that_call_denied_if_an_earlier_seat_may_have_sealed_it() {
+fn nor_is_that_call_denied_if_an_earlier_worker_may_have_sealed_it() {
     assert_eq!(callee_of_a_vanished_call(40), ["3 caller_apart"]);
 }
 
 /// Host 1's anchor is tight, and it is not heard in seconds 15 to 18. Hosts 2 and 3 are off by 2 s until `tight_s`.
 fn traces_beside_loose_anchors(offset_s: i64, tight_s: i64, calls: &[([Span; 2], [i64; 2])]) -> Vec<String> {
-    let traces = play(0..30, |seat, second| {
+    let traces = play(0..30, |worker_id, second| {
         for host in (1..=3).filter(|&host| host > 1 || !(15..19).contains(&second)) {
-            seat.know(KnownHost { name: host_name(host), ..greeted(call(0, host, host, 0, 0)[0].local, i64::MAX) });
+            worker_id
+                .know(KnownHost { name: host_name(host), ..greeted(call(0, host, host, 0, 0)[0].local, i64::MAX) });
             let spans = calls.iter().flat_map(|(spans, comes_s)| spans.iter().zip(comes_s));
             let spans = spans.filter(|&(span, &at_s)| at_s == second && span.instance.host() == host_name(host));
             let fragment =
@@ -333,7 +353,7 @@ fn traces_beside_loose_anchors(offset_s: i64, tight_s: i64, calls: &[([Span; 2],
             let (_, mut linked) = batch(host, at_ns(second), spans.map(fragment).collect());
             let offset_ns = if host > 1 && second < tight_s { offset_s * SECOND_NS } else { 0 };
             linked.progress.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: offset_ns.abs() + 1 });
-            seat.accept(&[&linked]);
+            worker_id.accept(&[&linked]);
         }
     });
     outline(&traces)
@@ -361,14 +381,14 @@ fn a_request_that_loose_anchors_date_too_early_waits_for_a_caller_outside_its_gr
 fn nor_do_two_hosts_whose_anchors_are_both_loose() {
     for (error_ms, from_ms) in [(640, 13_200), (2000, 14_500)] {
         let calls = [call(1, 1, 2, 3000, 3005), call(2, 1, 2, 12_000, 12_005), call(3, 1, 2, from_ms, from_ms + 5)];
-        let traces = play(0..30, |seat, second| {
+        let traces = play(0..30, |worker_id, second| {
             for (side, comes_s, tight_s) in [(0, [5, 14, 17], 17), (1, [5, 15, 16], 15)] {
                 let spans = calls.iter().zip(comes_s).filter(|it| it.1 == second).map(|it| it.0[side]);
                 let fragments = spans.map(|span| if side == 0 { lone(span) } else { request(span, &[]) });
                 let (_, mut linked) = batch(1 + side as u8, at_ns(second), fragments.collect());
                 let error_ns = if second < tight_s { error_ms * MILLISECOND_NS } else { 0 };
                 linked.progress.anchor = Some(ClockAnchor { offset_ns: -error_ns, uncertainty_ns: error_ns + 1 });
-                seat.accept(&[&linked][..usize::from(!(15..tight_s).contains(&second))]);
+                worker_id.accept(&[&linked][..usize::from(!(15..tight_s).contains(&second))]);
             }
         });
         assert_eq!(outline(&traces), ["2 3", "4 5", "6 7"]);
@@ -389,16 +409,16 @@ fn a_connection_that_was_proven_before_a_newcomers_first_contact_waits_for_its_b
         spans.filter(move |span| (at_ns(seconds.start)..at_ns(seconds.end)).contains(&span.last_ns()))
     };
     let reached = |second: i64| second.min(3 * (second - 20));
-    let traces = play(0..50, |seat, second| {
-        report(seat, 1, second, ended_in(second - 1..second, 1).map(|span| request(span, &[])));
+    let traces = play(0..50, |worker_id, second| {
+        report(worker_id, 1, second, ended_in(second - 1..second, 1).map(|span| request(span, &[])));
         if second == 20 {
-            seat.know(KnownHost { name: host_name(2), since_ns: START_NS, gone_ns: None, addresses: Vec::new() });
-            seat.note_contact(host_name(2), at_ns(20));
+            worker_id.know(KnownHost { name: host_name(2), since_ns: START_NS, gone_ns: None, addresses: Vec::new() });
+            worker_id.note_contact(host_name(2), at_ns(20));
         }
         if second >= 20 {
-            report(seat, 2, reached(second), ended_in(reached(second - 1)..reached(second), 0).map(lone));
+            report(worker_id, 2, reached(second), ended_in(reached(second - 1)..reached(second), 0).map(lone));
             let backlog = Backlog { held_by: Holder::Agent, awaited_until_ns: at_ns(second - 10) };
-            seat.note_backlogs(Vec::from_iter((second < 30).then_some((host_name(2), backlog))));
+            worker_id.note_backlogs(Vec::from_iter((second < 30).then_some((host_name(2), backlog))));
         }
     });
     let since_contact = traces.iter().filter(|trace| trace.root().start_ns > at_ns(21) - SECOND_NS / 2);

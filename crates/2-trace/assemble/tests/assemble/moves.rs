@@ -1,11 +1,11 @@
-//! Work that moves between seats, or spans that come very late, get no reason that blames an agent for a loss.
+//! Work that moves between workers, or spans that come very late, get no reason that blames an agent for a loss.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use reqpath_assemble::Assembler;
 use reqpath_records::{
-    ClockAnchor, Fragment, KnownHost, Linked, MILLISECOND_NS, SECOND_NS, Seat, Span, SpanId, Trace, Uncovered, View,
+    ClockAnchor, Fragment, KnownHost, Linked, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace, Uncovered, View, WorkerId,
 };
 
 use crate::cluster::Cluster;
@@ -29,7 +29,7 @@ fn calls(until_s: i64) -> Vec<Fragment> {
 }
 
 #[test]
-fn a_late_side_whose_sector_has_moved_does_not_say_that_the_other_is_missing() {
+fn a_late_side_whose_join_partition_has_moved_does_not_say_that_the_other_is_missing() {
     let of_late_callees = ["agent_silent:h2", "caller_apart", "late", "sealed_apart"];
     let of_late_callers = ["agent_silent:h1", "caller_missing:h1", "late", "sealed_apart"];
     for (late, expected) in [(2, of_late_callees), (1, of_late_callers)] {
@@ -54,7 +54,7 @@ fn nor_does_one_that_comes_minutes_after_the_other() {
 }
 
 #[test]
-fn a_call_that_was_lost_just_before_its_sector_moved_is_still_missing() {
+fn a_call_that_was_lost_just_before_its_join_partition_moved_is_still_missing() {
     let mut fragments = calls(10);
     fragments.retain(|it| it.head().instance.host() != host_name(1) || it.head().seq < 400);
     let mut cluster = Cluster::new(&[1, 1], 0);
@@ -66,7 +66,7 @@ fn a_call_that_was_lost_just_before_its_sector_moved_is_still_missing() {
 }
 
 #[test]
-fn a_connection_that_stalls_while_a_seat_is_lost_parts_no_call() {
+fn a_connection_that_stalls_while_a_worker_is_lost_parts_no_call() {
     let sides = |number: u32| {
         let (caller, from_ms) = (number as u8 % 4, 5 * i64::from(number));
         let [client, server] =
@@ -82,7 +82,7 @@ fn a_connection_that_stalls_while_a_seat_is_lost_parts_no_call() {
         cluster.stall(from, to, 4 * SECOND_NS);
         cluster.run_until(START_NS + 9500 * MILLISECOND_NS);
         cluster.lose(lost, 0, |_| {});
-        // Sectors move between the others too, as when their shares are evened out.
+        // Join partitions move between the others too, as when their shares are evened out.
         cluster.grow();
         cluster.finish();
         assert_eq!(reasons(&cluster.sealed), [""; 0], "{lost} was lost, and {from} stalled to {to}");
@@ -90,7 +90,7 @@ fn a_connection_that_stalls_while_a_seat_is_lost_parts_no_call() {
 }
 
 #[test]
-fn calls_that_are_committed_while_a_seat_skips_a_view_are_not_missing() {
+fn calls_that_are_committed_while_a_worker_skips_a_view_are_not_missing() {
     // Every other request makes a call.
     let visit = |number: u32| {
         let from_ms = 5 * i64::from(number);
@@ -142,8 +142,8 @@ fn a_long_request_is_not_complete_without_a_callee_that_was_given_up_and_forgott
 }
 
 #[test]
-fn a_host_that_stopped_after_a_call_is_not_blamed_by_a_seat_that_never_heard_it() {
-    // Host 2 stops in second 20, and the seat begins in second 40.
+fn a_host_that_stopped_after_a_call_is_not_blamed_by_a_worker_that_never_heard_it() {
+    // Host 2 stops in second 20, and the worker begins in second 40.
     for (at_s, expected) in [(10, "2 sealed_apart"), (25, "2 agent_silent:h2")] {
         let (mut assembler, mut sealed) = (Assembler::new(1, 0), Vec::new());
         let client = call(1, 1, 2, 1000 * at_s, 1000 * at_s + 10)[0];
@@ -173,8 +173,8 @@ fn what_a_linker_lets_go_of_a_silent_agent_is_no_sign_of_life() {
 }
 
 #[test]
-fn a_long_requests_call_from_before_a_leap_moves_no_clock_on_a_seat_that_never_heard_of_it() {
-    // Host 2 served the call in second 1, and has been an hour ahead since before any seat heard it.
+fn a_long_requests_call_from_before_a_leap_moves_no_clock_on_a_worker_that_never_heard_of_it() {
+    // Host 2 served the call in second 1, and has been an hour ahead since before any worker heard it.
     let [client, server] = call(1, 1, 2, 1000, 1010);
     let fragments = vec![request(server, &[]), request(call(2, 250, 1, 0, 6000)[1], &[client])];
     let offset_ns = |host| if host == host_name(2) { 3600 * SECOND_NS } else { 0 };
@@ -240,7 +240,7 @@ fn batch_with(host: u8, second: i64, (due_s, fragment): (i64, Fragment)) -> Link
 }
 
 #[test]
-fn a_host_that_died_after_a_call_is_not_blamed_by_a_seat_that_never_heard_it() {
+fn a_host_that_died_after_a_call_is_not_blamed_by_a_worker_that_never_heard_it() {
     // Host 2 dies in second 20, and the next process begins in second 40.
     for (at_s, expected) in [(10, "2 sealed_apart"), (25, "2 agent_silent:h2")] {
         let (client, [mut earlier, mut later]) =
@@ -249,7 +249,7 @@ fn a_host_that_died_after_a_call_is_not_blamed_by_a_seat_that_never_heard_it() {
         later.know(KnownHost { name: host_name(2), since_ns: START_NS, gone_ns: None, addresses });
         let of_callee = |second| (second < 20).then(|| batch(2, START_NS + second * SECOND_NS, Vec::new()).1);
         step_through(&mut earlier, 0..40, |second| of_callee(second).into_iter().collect());
-        later.take_lore(&earlier.lore());
+        later.take_assembler_checkpoint(&earlier.assembler_checkpoint());
         let sealed = step_through(&mut later, 40..55, |second| vec![batch_with(1, second, (41, lone(client)))]);
         assert_eq!(outline(&sealed), [expected]);
     }
@@ -265,7 +265,7 @@ fn a_dead_host_is_not_blamed_for_a_call_when_only_an_earlier_batch_is_linked_aga
         later.know(KnownHost { name: host_name(2), since_ns: START_NS, gone_ns: None, addresses });
         let of_callee = |second| batch(2, START_NS + second * SECOND_NS, Vec::new()).1;
         step_through(&mut earlier, 0..40, |second| Vec::from_iter((second < 20).then(|| of_callee(second))));
-        later.take_lore(&earlier.lore());
+        later.take_assembler_checkpoint(&earlier.assembler_checkpoint());
         later.accept(&[&of_callee(3)]);
         let sealed = step_through(&mut later, 40..55, |second| vec![batch_with(1, second, (46, lone(client)))]);
         assert_eq!(outline(&sealed), [expected]);
@@ -274,7 +274,7 @@ fn a_dead_host_is_not_blamed_for_a_call_when_only_an_earlier_batch_is_linked_aga
 
 #[test]
 fn a_request_from_before_its_hosts_first_contact_is_not_complete_without_its_call_through_a_nat() {
-    // Host 1 calls in second 1. Host 2 is first heard in second 6, when that call's sector has just moved.
+    // Host 1 calls in second 1. Host 2 is first heard in second 6, when that call's join partition has just moved.
     let [client, server] = behind_nat(call(1, 1, 2, 1000, 1010));
     let from_user = call(1, 250, 2, 1000, 1010)[1];
     for (server, expected) in [(server, "3 caller_apart"), (from_user, "3")] {
@@ -282,7 +282,7 @@ fn a_request_from_before_its_hosts_first_contact_is_not_complete_without_its_cal
         let calls = Vec::from_iter((1..4).map(|seq| lone(Span { seq, ..client })));
         let of_caller = |second, calls| batch(1, START_NS + second * SECOND_NS, calls).1;
         step_through(&mut earlier, 2..6, |it| vec![of_caller(it, if it == 2 { calls.clone() } else { Vec::new() })]);
-        later.take_lore(&earlier.lore());
+        later.take_assembler_checkpoint(&earlier.assembler_checkpoint());
         let since_ns = START_NS + 6 * SECOND_NS;
         later.know(KnownHost { name: host_name(2), since_ns, gone_ns: None, addresses: Vec::new() });
         let sealed = step_through(&mut later, 6..20, |it| vec![batch_with(2, it, (6, request(server, &[])))]);
@@ -292,13 +292,13 @@ fn a_request_from_before_its_hosts_first_contact_is_not_complete_without_its_cal
 
 #[test]
 fn a_callee_that_is_linked_again_still_names_the_call_that_gave_it_up() {
-    // The two sides meet while the seat has no horizon yet, or one that is far behind.
+    // The two sides meet while the worker has no horizon yet, or one that is far behind.
     for horizon_ns in [i64::MIN, START_NS] {
         let ([client, _], [_, server]) = (call(1, 1, 2, 10_000, 10_050), call(1, 1, 2, 10_010, 10_200));
         let client = Span { status: 0, error: Some(true), ..client };
         let (mut assembler, addresses) = (Assembler::new(1, 0), vec![(client.local.ip(), i64::MIN, i64::MAX)]);
-        assembler.take_seat(Seat(1));
-        assembler.enter_view(View::alone(Seat(1)).next([Seat(1)].into_iter().collect(), []).into());
+        assembler.take_lease(WorkerId(1));
+        assembler.enter_view(View::alone(WorkerId(1)).next([WorkerId(1)].into_iter().collect(), []).into());
         assembler.know(KnownHost { name: host_name(1), since_ns: START_NS, gone_ns: None, addresses });
         let batches = |second, due_s| {
             vec![batch_with(1, second, (11, lone(client))), batch_with(2, second, (due_s, request(server, &[])))]
@@ -312,7 +312,7 @@ fn a_callee_that_is_linked_again_still_names_the_call_that_gave_it_up() {
 }
 
 #[test]
-fn an_early_call_moves_no_clock_on_a_seat_that_has_yet_to_hear_one_of_its_hosts() {
+fn an_early_call_moves_no_clock_on_a_worker_that_has_yet_to_hear_one_of_its_hosts() {
     // Host 1 called in second 1, and has leapt 20 s since. The callee's home sends its side again before any progress.
     let ([client, server], mut assembler) = (call(1, 1, 2, 1000, 1010), Assembler::new(1, 0));
     let offset_ns = |host| if host == host_name(1) { 20 * SECOND_NS } else { 0 };
@@ -329,9 +329,9 @@ fn an_early_call_moves_no_clock_on_a_seat_that_has_yet_to_hear_one_of_its_hosts(
 }
 
 /// Host 1's requests make one or two calls to host 2. Its agent loses 1 ms of each 100, and with it a second call. Then a
-/// seat is lost, or falls behind and catches up at once.
+/// worker is lost, or falls behind and catches up at once.
 #[test]
-fn no_request_that_lost_a_call_is_cleared_while_seats_change_or_catch_up() {
+fn no_request_that_lost_a_call_is_cleared_while_workers_change_or_catch_up() {
     let is_lossy = |number: u32| number > 500 && number % 10 == 1;
     let visit = |number: u32| {
         let from_ms = 10 * i64::from(number);
@@ -352,15 +352,15 @@ fn no_request_that_lost_a_call_is_cleared_while_seats_change_or_catch_up() {
         true
     });
     for seed in crate::scenes::seeds(12) {
-        let (mut cluster, seat) = (Cluster::new(&[1; 4], seed), seed as usize % 4);
+        let (mut cluster, worker_id) = (Cluster::new(&[1; 4], seed), seed as usize % 4);
         cluster.start(inputs.clone());
         cluster.run_until(START_NS + 12 * SECOND_NS + seed as i64 % 7 * 90 * MILLISECOND_NS);
         if seed % 8 < 4 {
-            cluster.lose(seat, 2 * SECOND_NS, |_| {});
+            cluster.lose(worker_id, 2 * SECOND_NS, |_| {});
         } else {
-            let prompt_ns = std::mem::replace(&mut cluster.members[seat].lag_ns, 60 * SECOND_NS);
+            let prompt_ns = std::mem::replace(&mut cluster.members[worker_id].lag_ns, 60 * SECOND_NS);
             cluster.run_until(cluster.now_ns + 4 * SECOND_NS);
-            cluster.members[seat].lag_ns = prompt_ns;
+            cluster.members[worker_id].lag_ns = prompt_ns;
         }
         cluster.finish();
         let is_cleared =

@@ -1,8 +1,8 @@
 //! A simulated fleet whose links inside hosts are all true, so that every error that remains is the assembler's.
 
 use reqpath_records::{
-    Batch, BatchEnd, Call, ClockAnchor, Fragment, HostProgress, Inference, Kind, Linked, Lull, MILLISECOND_NS, Name,
-    Parentless, Rating, SECOND_NS, Span, SpanId, Trace, Uncovered,
+    Batch, BatchEnd, Call, ClockAnchor, Fragment, HostProgress, IdlePeriod, Inference, Kind, Linked, MILLISECOND_NS,
+    Name, Parentless, Rating, SECOND_NS, Span, SpanId, Trace, Uncovered,
 };
 use reqpath_score::{AnswerTrace, Key, Report, Scorer};
 use reqpath_sim::{Concurrency, Host, Mesh, Options, TrueTrace, Workload};
@@ -29,7 +29,7 @@ struct Oracle {
     shipped: FxHashMap<SpanId, (Span, Option<SpanId>)>,
     /// Calls by host and by the open request that they wait for.
     waiting: FxHashMap<Name, FxHashMap<SpanId, Vec<Call>>>,
-    lulls: FxHashMap<Name, Vec<Lull>>,
+    idle_periods: FxHashMap<Name, Vec<IdlePeriod>>,
     ends: FxHashMap<Name, BatchEnd>,
     announced: FxHashSet<SpanId>,
 }
@@ -84,9 +84,9 @@ impl Fleet {
 
 impl Oracle {
     fn link(&mut self, batch: Batch) -> Linked {
-        let lulls = self.lulls.entry(batch.host).or_default();
-        Lull::follow(lulls, std::slice::from_ref(&batch));
-        let lulls = lulls.clone();
+        let idle_periods = self.idle_periods.entry(batch.host).or_default();
+        IdlePeriod::follow(idle_periods, std::slice::from_ref(&batch));
+        let idle_periods = idle_periods.clone();
         let uncovered =
             Uncovered::among(self.ends.insert(batch.host, BatchEnd::of(&batch)), std::slice::from_ref(&batch));
         let is_declared = batch.coverage.is_some();
@@ -124,7 +124,7 @@ impl Oracle {
             anchor,
             uncovered,
             is_declared,
-            lulls,
+            idle_periods,
             blind_spots: Vec::new(),
             last,
         };

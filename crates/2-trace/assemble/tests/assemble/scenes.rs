@@ -155,7 +155,7 @@ fn calls_that_share_a_seq_are_told_apart_by_address_then_time_then_method() {
 #[test]
 fn a_request_whose_calls_were_given_up_is_not_complete() {
     let mut inputs = shipped([1, 2].map(|number| request(call(number, 250, 1, 0, 10)[1], &[])).into(), |_| true);
-    inputs.iter_mut().for_each(|(_, linked)| linked.robbed = vec![SpanId(5)]);
+    inputs.iter_mut().for_each(|(_, linked)| linked.may_lack_calls = vec![SpanId(5)]);
     assert_eq!(outline(&assemble_inputs(inputs)), ["3", "5 calls_missing:h1"]);
 }
 

@@ -106,7 +106,7 @@ impl Belief {
             return true;
         }
         let last_ns = if request.is_open() { request.start_ns } else { request.end_ns };
-        let waited = Horizon { watermark_ns: horizon.watermark_ns - self.board.haze.patience_ns(), ..horizon };
+        let waited = Horizon { watermark_ns: horizon.watermark_ns - self.board.ambiguity.patience_ns(), ..horizon };
         (self.board.offers.is_empty() || waited.is_due(last_ns)) && window.phase(track.request) != Phase::Open
     }
 

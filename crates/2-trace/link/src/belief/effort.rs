@@ -45,7 +45,7 @@ pub enum Scope {
     /// Usual steps at usual times.
     Narrow,
     /// The same, trying more calls and keeping more paths, where few requests get a second search.
-    Hazy,
+    Ambiguous,
     /// The same, wider still, once its rivals have bid.
     Review,
     /// Also calls that are not awaited, of classes that nothing explains yet.
@@ -223,13 +223,13 @@ impl Effort {
         };
         let (beam, cutoff) = (scaled(24.0).max(4), f64::from(3e-4 / scale));
         let narrow = Breadth { beam, cutoff, stretch: 3.0, wait_stretch: 3.0, near_max: 5, strays_max: 0, ..wide };
-        let hazy = Breadth { offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow };
+        let ambiguous = Breadth { offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow };
         let deep = Breadth { beam: scaled(200.0), near_max: wide.offers_max, ..wide };
         match scope {
             Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 5e-4, ..narrow },
             Scope::Narrow => narrow,
-            Scope::Hazy => Breadth { beam: scaled(40.0), cutoff: f64::from(1e-3 / scale), ..hazy },
-            Scope::Review => Breadth { beam: 100, cutoff: 7e-4, belief_min: 3e-4, ..hazy },
+            Scope::Ambiguous => Breadth { beam: scaled(40.0), cutoff: f64::from(1e-3 / scale), ..ambiguous },
+            Scope::Review => Breadth { beam: 100, cutoff: 7e-4, belief_min: 3e-4, ..ambiguous },
             Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
             Scope::Wide | Scope::Far if self.is_hurried => Breadth { cutoff: 15.0 * wide.cutoff, near_max: 16, ..wide },
             Scope::Wide => Breadth { cutoff: 2.0 * wide.cutoff, ..wide },

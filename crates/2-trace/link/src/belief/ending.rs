@@ -56,7 +56,7 @@ impl Endings {
 impl Board {
     pub fn gather_returns(&mut self) {
         self.returns.clear();
-        if self.haze.is_thick {
+        if self.ambiguity.is_thick {
             let ends = self.offers.iter().map(|&(_, slot)| (self.events[slot as usize].end_ns, slot));
             let recent_ns = self.watermark_ns - RETURNS_NS..=self.watermark_ns;
             self.returns.extend(ends.filter(|(end_ns, _)| recent_ns.contains(end_ns)));

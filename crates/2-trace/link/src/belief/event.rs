@@ -69,8 +69,8 @@ pub struct Event {
     pub decided: bool,
     /// It was linked in doubt, and paths may still pass through it.
     pub is_doubted: bool,
-    /// It is bid for in a haze.
-    pub is_hazy: bool,
+    /// It is bid for in high ambiguity.
+    pub is_ambiguous: bool,
     /// Some request explains it by an unusual step, which only looks among the strays.
     pub unusual: bool,
 }
@@ -123,7 +123,7 @@ impl Event {
 
     /// What the call is worth to a request that now bids `own_bid` for it.
     pub fn worth(&self, own_bid: f32) -> f32 {
-        match (self.is_gone(), self.is_hazy) {
+        match (self.is_gone(), self.is_ambiguous) {
             (true, _) => 0.0,
             (false, true) => bidding::firm_worth(self.rivals(own_bid), own_bid),
             (false, false) => bidding::worth(self.rivals(own_bid), own_bid),
@@ -133,7 +133,7 @@ impl Event {
     /// The bid of a request whose odds for this call are `value` times its worth.
     pub fn bid_for(&self, value: f32, own_bid: f32) -> f32 {
         let rivals = self.rivals(own_bid);
-        if self.is_hazy { bidding::firm_bid_for(value, rivals) } else { bidding::bid_for(value, rivals) }
+        if self.is_ambiguous { bidding::firm_bid_for(value, rivals) } else { bidding::bid_for(value, rivals) }
     }
 
     pub fn set_crowd_bid(&mut self, bid: f32) {

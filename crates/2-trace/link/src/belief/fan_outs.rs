@@ -15,8 +15,8 @@ const REORDERED_WEIGHT: f32 = 0.2;
 const WIDENED_REQUESTS_MAX: f32 = 1500.0;
 const STRAYS_TRIED_MAX: usize = 4;
 
-/// `dice` picks among the orders.
-pub fn teach_variants(track: &Track, model: &mut Model, board: &Board, dice: usize) {
+/// `rng` picks among the orders.
+pub fn teach_variants(track: &Track, model: &mut Model, board: &Board, rng: usize) {
     let fans_out = || track.lattice.arcs.iter().any(|arc| arc.taken.step.trigger == Trigger::Sibling);
     // A strict model's requests are all in doubt, and its fan-outs begin as single calls.
     let is_strict = model.is_strict();
@@ -33,7 +33,7 @@ pub fn teach_variants(track: &Track, model: &mut Model, board: &Board, dice: usi
         }
         let following = [(following.step, following.gap_ns)];
         if stage.len() > 1 {
-            model.plans.imagine(stage[0].state, reordered(stage, dice).chain(following), REORDERED_WEIGHT);
+            model.plans.imagine(stage[0].state, reordered(stage, rng).chain(following), REORDERED_WEIGHT);
         }
         if model.requests_of(track.method) < WIDENED_REQUESTS_MAX
             && let Some(steps) = widened(stage, board[track.request].end_ns, model, board)
@@ -44,11 +44,11 @@ pub fn teach_variants(track: &Track, model: &mut Model, board: &Board, dice: usi
 }
 
 /// Which of several parallel calls leaves first is an accident.
-fn reordered(stage: &[Move], dice: usize) -> impl Iterator<Item = (Step, f32)> {
+fn reordered(stage: &[Move], rng: usize) -> impl Iterator<Item = (Step, f32)> {
     let mut classes: Vec<_> = stage.iter().map(|taken| taken.step.class).collect();
-    let from = dice % stage.len();
+    let from = rng % stage.len();
     let moved = classes.remove(from);
-    classes.insert((from + 1 + dice / stage.len() % (stage.len() - 1)) % stage.len(), moved);
+    classes.insert((from + 1 + rng / stage.len() % (stage.len() - 1)) % stage.len(), moved);
     stage.iter().zip(classes).map(|(taken, class)| (Step { class, ..taken.step }, taken.gap_ns))
 }
 

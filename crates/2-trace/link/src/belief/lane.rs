@@ -1,9 +1,9 @@
 //! The undecided calls of one class, and how many of them to expect without a bidder.
 
 use super::affinity::Affinity;
+use super::ambiguity::HighAmbiguity;
 use super::board::Witness;
 use super::event::Event;
-use super::haze::Haze;
 use super::presence::Presence;
 use super::prompts::Prompts;
 use super::strays::Strays;
@@ -133,10 +133,18 @@ impl Lane {
 
     /// Lowers its calls' reserves by a step, and returns the highest heat left.
     /// Calls from `unbid_ns` on may be those of young requests.
-    pub fn reprice(&mut self, events: &mut [Event], unbid_ns: i64, heat_kept: f32, is_cold: bool, haze: Haze) -> f32 {
+    pub fn reprice(
+        &mut self,
+        events: &mut [Event],
+        unbid_ns: i64,
+        heat_kept: f32,
+        is_cold: bool,
+        ambiguity: HighAmbiguity,
+    ) -> f32 {
         let (older, young) = self.offers.split_at(self.place_from(unbid_ns));
         let cold_share_max = self.lone_share_max().max(COLD_SHARE_MIN);
-        let older_share = if is_cold { unclaimed_share(older, events).min(cold_share_max) } else { haze.unbid_share() };
+        let older_share =
+            if is_cold { unclaimed_share(older, events).min(cold_share_max) } else { ambiguity.unbid_share() };
         let young_share = unclaimed_share(young, events) + YOUNG_SHARE_MIN;
         let mut hottest = 0.0_f32;
         for (offers, unbid_share) in [(older, older_share), (young, young_share)] {
@@ -148,7 +156,7 @@ impl Lane {
                     true => self.rate_per_ns * NAMED_SHARE,
                     false => unnamed + event.timer_bid + event.job_bid + event.arrival_bid,
                 };
-                event.is_hazy = haze.is_thick;
+                event.is_ambiguous = ambiguity.is_thick;
                 hottest = hottest.max(event.heat);
             }
         }

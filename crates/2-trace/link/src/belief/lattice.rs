@@ -230,7 +230,7 @@ impl Lattice {
     }
 
     fn bid(&mut self, board: &mut Board, total: f64) {
-        let fair_bid = self.fair_bid(total) * board.haze.bid_factor();
+        let fair_bid = self.fair_bid(total) * board.ambiguity.bid_factor();
         self.doubt = 0.0;
         for claim in self.claims[1..].iter_mut().filter(|claim| claim.worth > 0.0) {
             self.doubt += claim.belief.min(1.0 - claim.belief).max(0.0);

@@ -100,8 +100,8 @@ impl Belief {
                     slot,
                     if is_background && is_proven { Parentless::Background } else { Parentless::NotFound },
                 );
-                // In a haze, a call that nobody takes has more likely been lost by its request.
-                if !self.board.haze.is_thick || callee.is_background() {
+                // In high ambiguity, a call that nobody takes has more likely been lost by its request.
+                if !self.board.ambiguity.is_thick || callee.is_background() {
                     callee.observe(had_no_claim);
                 }
             }

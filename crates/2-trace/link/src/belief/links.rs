@@ -38,7 +38,8 @@ impl Belief {
 
     /// Links a call that a search claims. Returns whether it was still free.
     pub(super) fn link(&mut self, request: Slot, claim: Claim, window: &mut Window) -> bool {
-        let (event, leaders, haze) = (&self.board[claim.call], self.leaders[claim.call as usize], self.board.haze);
+        let (event, leaders, ambiguity) =
+            (&self.board[claim.call], self.leaders[claim.call as usize], self.board.ambiguity);
         if event.decided {
             return false;
         }
@@ -61,7 +62,7 @@ impl Belief {
         let runners_up = if 1.0 - belief < RUNNER_UP_MIN { Box::default() } else { likely.map(runner_up).collect() };
         // The rivals of a short request have ended by now, and shown what they need.
         let is_long = self.board[request].end_ns - self.board[request].start_ns > LONG_REQUEST_NS;
-        self.board[claim.call].is_doubted = belief < DOUBTED_BELIEF_MAX && (haze.is_thick || is_long);
+        self.board[claim.call].is_doubted = belief < DOUBTED_BELIEF_MAX && (ambiguity.is_thick || is_long);
         self.give(claim.call, request, Inference { confidence, runners_up }, window);
         true
     }

@@ -11,6 +11,7 @@
 //!    `teach` the model.
 
 mod affinity;
+mod ambiguity;
 mod arrivals;
 mod audit;
 mod board;
@@ -26,7 +27,6 @@ mod false_start;
 mod fan_outs;
 mod guess;
 mod handover;
-mod haze;
 mod hedges;
 mod inputs;
 mod jobs;
@@ -96,8 +96,8 @@ const PASSES: usize = 3;
 const SWEEPS: (usize, usize) = (3, 3);
 const FAR_SWEEPS: (usize, usize) = (2, 2);
 const HURRIED_SWEEPS: (usize, usize) = (2, 1);
-/// In a haze a sweep is dear, and requests stay for several rounds.
-const HAZY_SWEEPS: usize = 1;
+/// In high ambiguity a sweep is dear, and requests stay for several rounds.
+const AMBIGUOUS_SWEEPS: usize = 1;
 /// After those, where background work bids too.
 const JOB_SWEEPS: usize = 2;
 // Pairs are for a host in general, and for one that is short of time.
@@ -198,7 +198,7 @@ impl Belief {
             && self.model.evidence.seen > PLAIN_REQUESTS_MIN[usize::from(is_hurried)];
         is_settled
             && (self.model.is_plain() || is_hurried)
-            && !(self.is_hazy() || is_waiting || is_retimed || window.has_attached_calls())
+            && !(self.is_ambiguous() || is_waiting || is_retimed || window.has_attached_calls())
             && self.tracks.iter().all(is_short)
     }
 
@@ -211,8 +211,8 @@ impl Belief {
         self.health.expected_accuracy()
     }
 
-    pub fn is_hazy(&self) -> bool {
-        self.board.haze.is_thick
+    pub fn is_ambiguous(&self) -> bool {
+        self.board.ambiguity.is_thick
     }
 
     pub fn is_queued(&self) -> bool {
@@ -261,8 +261,8 @@ impl Belief {
         self.note_presence(window, changes, from_ns);
         self.note_prompts(window, changes);
         self.board.open_requests = self.tracks.iter().filter(|track| self.board[track.request].is_open()).count();
-        if self.board.haze.is_thick {
-            self.prepare_hazy_round(window, changes);
+        if self.board.ambiguity.is_thick {
+            self.prepare_ambiguous_round(window, changes);
         }
         self.teacher.is_blurred = self.model.is_blurred(self.board.calls_per_ns());
         self.teacher.set_doubt(1.0 - window.tally.confidence, self.board.tracks_inputs);
@@ -288,7 +288,7 @@ impl Belief {
             (false, true) => FAR_SWEEPS,
             (false, false) => SWEEPS,
         };
-        self.sweep(if self.board.haze.is_thick { HAZY_SWEEPS } else { first_sweeps });
+        self.sweep(if self.board.ambiguity.is_thick { AMBIGUOUS_SWEEPS } else { first_sweeps });
         for _ in 0..JOB_SWEEPS {
             if self.bid_for_jobs() {
                 self.sweep(1);
@@ -309,13 +309,14 @@ impl Belief {
             if !self.search_again(pass == 0 && !self.effort.is_hurried) {
                 break;
             }
-            // In a haze nearly every request would bid again, for the sake of a few. They stay for several rounds anyway.
-            if !self.board.haze.is_thick {
+            // In high ambiguity nearly every request would bid again, for the sake of a few. They stay for several
+            // rounds anyway.
+            if !self.board.ambiguity.is_thick {
                 self.sweep(later_sweeps);
             }
         }
-        self.watch_for_haze();
-        if self.board.haze.is_thick {
+        self.watch_for_ambiguity();
+        if self.board.ambiguity.is_thick {
             self.review();
         }
     }

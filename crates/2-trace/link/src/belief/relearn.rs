@@ -86,7 +86,7 @@ impl Belief {
 
     fn adopt(&mut self, challenger: Belief) {
         (self.model, self.payoffs, self.teacher) = (challenger.model, challenger.payoffs, challenger.teacher);
-        self.board.haze = challenger.board.haze;
+        self.board.ambiguity = challenger.board.ambiguity;
         self.void_searches();
         // Its states have other numbers.
         for track in &mut self.tracks {

@@ -1,4 +1,4 @@
-//! Spends what is left of a hazy round's allowance on searching doubtful requests once more.
+//! Spends what is left of a highly ambiguous round's allowance on searching doubtful requests once more.
 //!
 //! A request is first searched as it closes: before its rivals have bid, before the gaps and stalls of its last moments
 //! are known, and narrowly if many close together. It then waits several rounds to leave.

@@ -91,13 +91,16 @@ impl Belief {
             return None;
         }
         let may_be_quick = || {
-            self.board.tracks_inputs && !self.board.haze.is_thick && !request.failed && self.calls_at_once(track.method)
+            self.board.tracks_inputs
+                && !self.board.ambiguity.is_thick
+                && !request.failed
+                && self.calls_at_once(track.method)
         };
         let usual = || if may_be_quick() { Scope::Quick } else { Scope::Narrow };
         // With no response to land on, an open request can only follow a plan that is known.
         match (request.is_open(), self.model.is_new(track.method)) {
             (false, true) => Some(scope_for_new(&self.model, track.method, place)),
-            (false, false) => Some(if self.board.haze.is_thick { Scope::Hazy } else { usual() }),
+            (false, false) => Some(if self.board.ambiguity.is_thick { Scope::Ambiguous } else { usual() }),
             (true, _) if self.effort.was_exhausted => None,
             (true, false) if request.start_ns <= young_ns && track.may_have_moved(&self.board) => Some(usual()),
             (true, _) => None,
@@ -131,7 +134,7 @@ impl Belief {
     fn scope_for_open(&mut self, place: usize) -> Option<Scope> {
         let track = &mut self.tracks[place];
         let is_lost = track.was_just_searched(&self.board)
-            && !self.board.haze.is_thick
+            && !self.board.ambiguity.is_thick
             && track.lattice.surprise + track.lattice.stranded(&mut self.sums) > SURPRISE_MAX;
         is_lost.then_some(if looks_far(&self.model, &self.board) { Scope::Far } else { Scope::Wide })
     }
@@ -152,7 +155,7 @@ impl Belief {
                 (surprise + unease > 0.1).then(|| scope_for_new(model, track.method, place + usize::from(searches)))
             }
             CLOSED_SEARCHES_MAX.. => None,
-            _ if board.haze.has_done_with(track) => None,
+            _ if board.ambiguity.has_done_with(track) => None,
             1 if surprise > SURPRISE_MAX || unease > 0.2 => Some(if looks_far { Scope::Far } else { Scope::Wide }),
             _ if self.effort.is_hurried && !model.is_cold() => None,
             2 if is_off_plan
@@ -204,7 +207,7 @@ impl Belief {
             breadth = breadth.coarser(10.0);
         }
         let has_paid = Search::run(track, &self.model, &mut self.board, &mut self.graph, breadth);
-        if self.board.haze.is_thick {
+        if self.board.ambiguity.is_thick {
             track.seek_endings(&mut self.board, &self.model);
         }
         (track.scope, track.chained_ns) = (scope, None);
@@ -228,7 +231,7 @@ impl Belief {
                     && follows_lag
                     && self.board.tracks_inputs
                     && lattice.doubt > LAG_DOUBT_MIN
-                    && !(self.board.haze.is_thick && lattice.is_lost())
+                    && !(self.board.ambiguity.is_thick && lattice.is_lost())
                 {
                     lattice.follow_lag(&mut self.board, &self.model);
                 }
@@ -247,15 +250,15 @@ impl Belief {
 }
 
 /// Whether work is better spent on looking across pauses than on more sweeps. While plans are being learned, that would
-/// find chance paths and teach them. Long gaps already reach as far, and a haze finds its pauses itself.
+/// find chance paths and teach them. Long gaps already reach as far, and high ambiguity finds its pauses itself.
 pub(super) fn looks_far(model: &Model, board: &Board) -> bool {
-    !model.is_cold() && !model.is_strict() && model.shapes.typical_ns < FAR_GAP_NS_MAX && !board.haze.is_thick
+    !model.is_cold() && !model.is_strict() && model.shapes.typical_ns < FAR_GAP_NS_MAX && !board.ambiguity.is_thick
 }
 
 /// Once a new method has the draft of a plan, most of its requests follow that, and a few go on exploring.
-fn scope_for_new(model: &Model, method: Method, dice: usize) -> Scope {
+fn scope_for_new(model: &Model, method: Method, rng: usize) -> Scope {
     let has_draft = model.plans.state(model.plans.start(method)).visits() > DRAFT_VISITS_MIN;
-    if has_draft && !dice.is_multiple_of(EXPLORE_EVERY) { Scope::Narrow } else { Scope::Exploring }
+    if has_draft && !rng.is_multiple_of(EXPLORE_EVERY) { Scope::Narrow } else { Scope::Exploring }
 }
 
 impl Payoffs {

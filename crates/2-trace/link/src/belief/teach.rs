@@ -70,8 +70,11 @@ impl Teacher {
         let surprised: f32 = fresh().map(|track| track.lattice.surprise.min(1.0)).sum();
         let share = surprised / (fresh().count() as f32 + 10.0);
         self.shifted_rounds = self.shifted_rounds.saturating_sub(1);
-        let has_slowed =
-            || share > SLOWED_SHARE_MIN && !board.haze.is_thick && quick_share(fresh(), model, board) < QUICK_SHARE_MIN;
+        let has_slowed = || {
+            share > SLOWED_SHARE_MIN
+                && !board.ambiguity.is_thick
+                && quick_share(fresh(), model, board) < QUICK_SHARE_MIN
+        };
         if !model.is_cold() && (share > SHIFT_SHARE_MIN + 2.0 * self.surprised_share || has_slowed()) {
             model.expect_new_gaps();
             self.shifted_rounds = SHIFT_ROUNDS;

@@ -88,7 +88,7 @@ impl Track {
     /// Whether an open request may have sent something since its last search.
     pub fn may_have_moved(&self, board: &Board) -> bool {
         let Some(searched_ns) = self.searched_ns else { return true };
-        if board.haze.has_done_with(self) {
+        if board.ambiguity.has_done_with(self) {
             return false;
         }
         let recent_ns = searched_ns - 50 * MILLISECOND_NS..NEVER_NS;

@@ -71,7 +71,7 @@ impl Belief {
     pub(super) fn explain_waits(&mut self) {
         self.lift_last_calls();
         // There, long gaps are the process's and not the request's.
-        if self.board.haze.is_thick || self.model.is_strict() || self.is_queued() {
+        if self.board.ambiguity.is_thick || self.model.is_strict() || self.is_queued() {
             return;
         }
         let shapes = &self.model.shapes;

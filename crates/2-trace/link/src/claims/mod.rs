@@ -107,7 +107,8 @@ struct Claimant {
 
 #[derive(Default)]
 pub struct Claims {
-    /// In a haze or behind a queue, calls are not settled in time. A new owner would also have to link held requests again.
+    /// In high ambiguity or behind a queue, calls are not settled in time. A new owner would also have to link held
+    /// requests again.
     pub is_waiting_futile: bool,
     calls: FxHashMap<SpanId, Claimed>,
     held: Vec<Claimant>,

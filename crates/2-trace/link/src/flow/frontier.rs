@@ -90,13 +90,13 @@ fn walk(mut list: Id, graph: &mut Graph, mut visit: impl FnMut(Id, &mut Graph)) 
 }
 
 /// Which places of a list to look at, each with the number that it stands for. That is all of a list of up to eight `part`s.
-/// Of a longer one it is the first part, two from `near` on, the `newest`, and a sample of the rest that `dice` shifts.
+/// Of a longer one it is the first part, two from `near` on, the `newest`, and a sample of the rest that `rng` shifts.
 pub fn sample(
     size: usize,
     part: usize,
     near: usize,
     newest: usize,
-    dice: usize,
+    rng: usize,
 ) -> impl Iterator<Item = (usize, usize)> {
     let stride = if size > 8 * part { (size - 6 * part).div_ceil(part) } else { 1 };
     let wholes = [0..part, near..near + 2 * part, size.saturating_sub(newest)..size];
@@ -104,7 +104,7 @@ pub fn sample(
     std::iter::from_fn(move || {
         while place < size {
             let is_whole = stride == 1 || wholes.iter().any(|whole| whole.contains(&place));
-            let skipped = if is_whole { 0 } else { (dice + size * stride - place) % stride };
+            let skipped = if is_whole { 0 } else { (rng + size * stride - place) % stride };
             if skipped == 0 {
                 place += 1;
                 return Some((place - 1, if is_whole { 1 } else { stride }));

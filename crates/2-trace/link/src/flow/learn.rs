@@ -58,12 +58,12 @@ impl Forecast {
 }
 
 /// From zero to one, by a hash.
-fn dice(node: NodeId) -> f32 {
+fn rng(node: NodeId) -> f32 {
     ((node as u32).wrapping_mul(0x9e37_79b1) >> 8) as f32 / (1 << 24) as f32
 }
 
-fn draw<T>(mut items: impl Iterator<Item = (T, f32)> + Clone, dice: f32) -> Option<T> {
-    let mut left = dice * items.clone().map(|item| item.1).sum::<f32>();
+fn draw<T>(mut items: impl Iterator<Item = (T, f32)> + Clone, rng: f32) -> Option<T> {
+    let mut left = rng * items.clone().map(|item| item.1).sum::<f32>();
     let is_drawn = |item: &(T, f32)| {
         left -= item.1;
         left <= 0.0
@@ -74,7 +74,7 @@ fn draw<T>(mut items: impl Iterator<Item = (T, f32)> + Clone, dice: f32) -> Opti
 /// One arc, drawn by its belief, stands for an edge.
 fn draw_arc(graph: &Graph, edge: &Edge) -> Arc {
     let arcs = edge.arc_ids().map(|arc| graph.arcs[arc]).map(|arc| (arc, graph.flow(edge, arc)));
-    (edge.arcs > 1).then(|| draw(arcs, dice(edge.ends[FUTURE]))).flatten().unwrap_or(graph.arcs[edge.first_arc])
+    (edge.arcs > 1).then(|| draw(arcs, rng(edge.ends[FUTURE]))).flatten().unwrap_or(graph.arcs[edge.first_arc])
 }
 
 /// The belief that no sibling follows a call, if it is in this stance.
@@ -333,7 +333,7 @@ impl Flow {
         // Without those, the gaps of a crowd would seem shorter than they are.
         let belief = left.min(1.0 - linked);
         if belief > 0.1
-            && let Some(&Forecast { state, trigger, bin, .. }) = draw(unkept.map(|it| (it, it.weight)), dice(id))
+            && let Some(&Forecast { state, trigger, bin, .. }) = draw(unkept.map(|it| (it, it.weight)), rng(id))
         {
             self.model.plans.learn(output, Lesson { state, trigger, bin, belief, weight: 0.0 });
         }

@@ -162,7 +162,7 @@ impl Callee {
                     Some((response, _)) => {
                         self.waiters.note_following(start_ns - response.at_ns, calls_each);
                         self.waiters.note_followed(&busy, response.at_ns, calls_each);
-                        self.waiters.note_lull(responses.lull(response, start_ns));
+                        self.waiters.note_idle_period(responses.idle_period(response, start_ns));
                     }
                     None => self.waiters.note_other(&busy, start_ns, calls_each),
                 }

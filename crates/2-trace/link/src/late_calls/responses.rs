@@ -105,7 +105,7 @@ impl Responses {
     }
 
     /// Whether no other response came between this one and a call, and the chance that none does in so long.
-    pub fn lull(&self, response: &Response, at_ns: i64) -> (bool, f32) {
+    pub fn idle_period(&self, response: &Response, at_ns: i64) -> (bool, f32) {
         let near = self.latest_before(response.at_ns + 1);
         let gaps_ns = Vec::from_iter(near.clone().zip(near.skip(1)).map(|(later, it)| later.at_ns - it.at_ns));
         let longer = gaps_ns.iter().filter(|&&gap_ns| gap_ns > at_ns - response.at_ns).count();

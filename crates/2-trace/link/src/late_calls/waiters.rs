@@ -18,11 +18,11 @@ const FREE_SHARE_MIN: f32 = 0.15;
 /// How many of a job's calls it takes to half believe that.
 const FREE_CALLS_HALF: f32 = 10.0;
 
-/// A lull that chance gives more often is no sign of such a timer. One that has run out is seldom overtaken.
-const LULL_CHANCE_MAX: f32 = 0.8;
+/// An idle period that chance gives more often is no sign of such a timer. One that has run out is seldom overtaken.
+const IDLE_PERIOD_CHANCE_MAX: f32 = 0.8;
 const IDLE_TIMER_EVIDENCE_MAX: f32 = 12.0;
 /// The first call that is seen to follow a response stands for those that showed the lag.
-const FIRST_LULLS: f32 = 3.0;
+const FIRST_IDLE_PERIODS: f32 = 3.0;
 /// What a call with too short a lag to tell leaves of the evidence, which may be of strays.
 const IDLENESS_KEPT: f32 = 0.7;
 const OVERTAKEN_SHARE: f32 = 0.01;
@@ -105,14 +105,14 @@ impl Waiters {
         }
     }
 
-    /// See `Responses::lull`.
-    pub fn note_lull(&mut self, (is_lull, chance): (bool, f32)) {
-        if is_lull && chance > LULL_CHANCE_MAX {
+    /// See `Responses::idle_period`.
+    pub fn note_idle_period(&mut self, (is_idle_period, chance): (bool, f32)) {
+        if is_idle_period && chance > IDLE_PERIOD_CHANCE_MAX {
             self.idleness *= IDLENESS_KEPT;
             return;
         }
-        let evidence = if is_lull { -chance.ln() } else { OVERTAKEN_SHARE.ln() };
-        let evidence = if self.idleness == 0.0 { FIRST_LULLS * evidence } else { evidence };
+        let evidence = if is_idle_period { -chance.ln() } else { OVERTAKEN_SHARE.ln() };
+        let evidence = if self.idleness == 0.0 { FIRST_IDLE_PERIODS * evidence } else { evidence };
         self.idleness = (self.idleness + evidence).clamp(-IDLE_TIMER_EVIDENCE_MAX, IDLE_TIMER_EVIDENCE_MAX);
     }
 

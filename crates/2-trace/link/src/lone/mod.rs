@@ -4,14 +4,14 @@
 //! that varies, or have been missed by the probes. So a call needs an alibi:
 //!
 //! - It is a poll, or the probes saw that its task belongs to no request.
-//! - Its process has had no request for seconds (`lulls`).
+//! - Its process has had no request for seconds (`idle_periods`).
 //! - It keeps a `rhythm` that no request has, or is a timer's that each request sets back.
 //! - It goes on from a call that has an alibi, as most of its class do.
 //!
 //! Any other is unproven, and is presumed to be missing from some request. So each request loses its share of those.
 
 mod failures;
-mod lulls;
+mod idle_periods;
 mod rhythm;
 
 use std::collections::BTreeSet;
@@ -25,14 +25,14 @@ use crate::spacing::Spacing;
 use crate::track_record::DOUBT_MAX;
 use crate::window::{Window, clamp_time};
 use failures::Failures;
-use lulls::Lulls;
+use idle_periods::IdlePeriods;
 use rhythm::{Rhythm, Tick};
 
 /// The most that an alibi may be wrong. Background work is sealed with a confidence that allows for it.
 const RISK_MAX: f32 = 0.01;
 /// A call this soon after another's start or end may go on from it.
 const PROMPT_NS: i64 = 5 * MILLISECOND_NS;
-/// In a class of which fewer do so, a call in a lull does so by chance, and counts towards the job's rate.
+/// In a class of which fewer do so, a call in an idle period does so by chance, and counts towards the job's rate.
 const SEQUEL_SHARE_MIN: f32 = 0.6;
 const JOB_EVENTS_MAX: usize = 512;
 /// Unproven calls count for this long, or until so many more have come.
@@ -56,9 +56,9 @@ struct Class {
     rhythm: Rhythm,
     /// For each request: the calls that have no alibi.
     unproven: Share,
-    /// Of the calls that keep no rhythm: those that go on from a job's, and of the rest, those in a lull.
+    /// Of the calls that keep no rhythm: those that go on from a job's, and of the rest, those in an idle period.
     sequels: Share,
-    in_lulls: Share,
+    in_idle_periods: Share,
 }
 
 #[derive(Default)]
@@ -71,7 +71,7 @@ struct Method {
 #[derive(Default)]
 pub struct LoneCalls {
     watermark_ns: i64,
-    lulls: Lulls,
+    idle_periods: IdlePeriods,
     failures: Failures,
     classes: FxHashMap<(Name, u16), Class>,
     methods: FxHashMap<Name, Method>,
@@ -89,8 +89,8 @@ impl LoneCalls {
             *self = LoneCalls::default();
         }
         let elapsed_ns = now_ns - std::mem::replace(&mut self.watermark_ns, now_ns);
-        let remembered = self.lulls.follow(spans, now_ns);
-        self.classes.values_mut().for_each(|class| class.in_lulls.fade(remembered));
+        let remembered = self.idle_periods.follow(spans, now_ns);
+        self.classes.values_mut().for_each(|class| class.in_idle_periods.fade(remembered));
         let kept = (-elapsed_ns as f32 / MEMORY_NS).exp();
         self.note_requests(spans[0], kept);
         let mut lone = Vec::from_iter(fragments.iter_mut().filter_map(|fragment| match fragment {
@@ -145,33 +145,34 @@ impl LoneCalls {
     fn judge_times(&mut self, call: &Span, start_ns: i64, end_ns: i64) -> bool {
         let new = || Class { unproven: Share { all: self.requests, part: 0.0 }, ..Class::default() };
         let class = self.classes.entry((call.method, call.peer.port)).or_insert_with(new);
-        let is_in_lull = self.lulls.contains(start_ns);
+        let is_in_idle_period = self.idle_periods.contains(start_ns);
         if let Some(tick) = class.rhythm.note(start_ns, end_ns) {
             class.unproven.part = (class.unproven.part - tick.earlier_calls).max(0.0);
-            return is_in_lull || is_timers(tick, &mut self.methods, self.watermark_ns);
+            return is_in_idle_period || is_timers(tick, &mut self.methods, self.watermark_ns);
         }
         let goes_on = self.jobs_ns.range(start_ns - PROMPT_NS..=start_ns).next().is_some();
         class.sequels.add_fading(1.0, goes_on.into(), MEMORY_CALLS);
         let Share { all, part } = class.sequels;
-        if goes_on && (!is_in_lull || part > SEQUEL_SHARE_MIN * all) {
+        if goes_on && (!is_in_idle_period || part > SEQUEL_SHARE_MIN * all) {
             // So many of the others would have come just as promptly by chance.
             let recent_events = self.jobs_ns.range(start_ns - 2 * SECOND_NS..start_ns - PROMPT_NS).count();
             let chance = recent_events as f32 * PROMPT_NS as f32 / (2 * SECOND_NS) as f32;
-            return is_in_lull || (all - part) * chance.max(RISK_MAX) < RISK_MAX * part;
+            return is_in_idle_period || (all - part) * chance.max(RISK_MAX) < RISK_MAX * part;
         }
-        class.in_lulls.add(1.0, is_in_lull.into());
-        if !is_in_lull {
+        class.in_idle_periods.add(1.0, is_in_idle_period.into());
+        if !is_in_idle_period {
             class.unproven.add(0.0, 1.0);
             class.rhythm.count_latest();
         }
-        is_in_lull
+        is_in_idle_period
     }
 
     fn doubt_requests(&self, fragments: &mut [Fragment], late: &LateCalls) {
         let per_request = |(&(method, _), class): (&(Name, u16), &Class)| {
             // Late calls of only some requests can look much like such a timer, so only near certainty excuses.
-            let of_jobs = self.lulls.explain(class.in_lulls).max(late.chance_of_idle_timer(method).powi(8));
-            let may_be_ticks = (1.0 - class.in_lulls.all / FIRST_TICKS).max(0.0) * FIRST_TICKS_SHARE;
+            let of_jobs =
+                self.idle_periods.explain(class.in_idle_periods).max(late.chance_of_idle_timer(method).powi(8));
+            let may_be_ticks = (1.0 - class.in_idle_periods.all / FIRST_TICKS).max(0.0) * FIRST_TICKS_SHARE;
             class.unproven.leaning_on(0.0, 1.0) * (1.0 - of_jobs.max(may_be_ticks))
         };
         let lacks_none = (-self.classes.iter().map(per_request).sum::<f32>()).exp();

@@ -244,7 +244,8 @@ impl WorstCase {
                 };
                 let is_stray = matches!(why, Parentless::NotFound | Parentless::Unproven);
                 class.note([is_stray, *why == Parentless::Background, false], lost);
-                // A class that no request has made is weighed by `lone`, which knows of its lulls and first ticks.
+                // A class that no request has made is weighed by `lone`, which knows of its idle periods and first
+                // ticks.
                 self.lacking.add(0.0, lost * of_requests);
             }
             Fragment::Lone { .. } | Fragment::Unmatched { .. } => {}

@@ -75,7 +75,7 @@ impl Window {
         let owed = Bag::of(original.waiting());
         self.fragments.retain(|fragment| fragment.spans().any(|span| owed.has(span)));
         self.drop_stray_outliving_calls();
-        self.robbed = Default::default();
+        self.may_lack_calls = Default::default();
     }
 
     /// For a copy: the calls that ended before then, and that it has let go while the `original` holds them.
@@ -99,7 +99,7 @@ impl Window {
         self.drop_stray_outliving_calls();
         self.fragments.splice(..0, original.fragments);
         self.outliving_calls.append(&mut original.outliving_calls);
-        self.robbed.append(&mut original.robbed);
+        self.may_lack_calls.append(&mut original.may_lack_calls);
         self.dropped_ns = original.dropped_ns;
     }
 

@@ -74,7 +74,7 @@ fn a_timer_beside_waiting_requests_casts_no_doubt() {
 }
 
 #[test]
-fn a_job_at_random_times_lowers_requests_only_until_it_has_kept_its_rate_in_a_lull() {
+fn a_job_at_random_times_lowers_requests_only_until_it_has_kept_its_rate_in_an_idle_period() {
     let mut process = Process::new(2);
     for seconds in [0.0..10.0, 22.0..40.0] {
         process.serve("GET /order", 100.0, seconds, |handler| _ = handler.call("stock", 20.0));
@@ -90,7 +90,7 @@ fn a_job_at_random_times_lowers_requests_only_until_it_has_kept_its_rate_in_a_lu
         causes[usize::from(request.start_ns > EPOCH_NS + ms(20e3))].push(is_lowered);
     }
     let [before, after] = causes.map(|it| it.iter().filter(|&&is_lowered| is_lowered).count() as f64 / it.len() as f64);
-    assert!(before > 0.8 && after < 0.02, "{before} before the lull, and {after} after");
+    assert!(before > 0.8 && after < 0.02, "{before} before the idle period, and {after} after");
 }
 
 /// Its records are those of requests that send calls seconds after their responses.

@@ -65,8 +65,9 @@ fn requests_are_sure_without_their_unread_calls_for_three_seconds_at_most() {
     for per_second in [0.5, 5.0, 100.0] {
         let process = with_hidden_calls(per_second);
         let outcome = process.link();
-        let mut robbed = outcome.requests_from(3.0).filter(|(request, _)| request.method.as_str() != "GET /page");
-        assert!(robbed.all(|(_, confidence)| confidence < 0.9), "{per_second} a second");
+        let mut may_lack_calls =
+            outcome.requests_from(3.0).filter(|(request, _)| request.method.as_str() != "GET /page");
+        assert!(may_lack_calls.all(|(_, confidence)| confidence < 0.9), "{per_second} a second");
     }
 }
 
@@ -80,13 +81,14 @@ fn a_method_that_seldom_makes_an_unread_call_is_sure_where_it_made_none() {
         }
     });
     let hidden = process.spans.iter().filter(|span| span.method.as_str() == "hidden");
-    let robbed = Vec::from_iter(hidden.map(|call| process.truth[&call.id].unwrap()));
+    let may_lack_calls = Vec::from_iter(hidden.map(|call| process.truth[&call.id].unwrap()));
     hide(&mut process);
     assert_at_least(percent_sure(&process, "GET /page"), 90.0);
     let outcome = process.link();
     // Those in the second after a mark leave none.
-    let sure = outcome.requests_from(0.0).filter(|(it, confidence)| robbed.contains(&it.id) && *confidence >= 0.9);
-    assert!(3 * sure.count() < robbed.len());
+    let sure =
+        outcome.requests_from(0.0).filter(|(it, confidence)| may_lack_calls.contains(&it.id) && *confidence >= 0.9);
+    assert!(3 * sure.count() < may_lack_calls.len());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A host that moves in the middle of a haze has only its saved models, and the spans that had not left.
+//! A host that moves in the middle of high ambiguity has only its saved models, and the spans that had not left.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -61,12 +61,12 @@ fn assert_move_costs_under_two_points(process: &Process, saved_after: usize, sea
 }
 
 #[test]
-fn a_move_in_a_haze_costs_under_two_points_even_while_catching_up() {
+fn a_move_in_high_ambiguity_costs_under_two_points_even_while_catching_up() {
     assert_move_costs_under_two_points(&slowed_shop(44, 7.0), 12, 20, 3..6);
 }
 
 #[test]
-fn a_model_that_was_saved_in_a_haze_meets_the_end_of_it() {
+fn a_model_that_was_saved_in_high_ambiguity_meets_the_end_of_it() {
     let mut process = Process::new(46);
     for (gap_ms, seconds) in [(0.15, 0.0..2.0), (1.5, 2.0..8.0), (0.15, 8.0..10.0)] {
         process.gap_ms = gap_ms;

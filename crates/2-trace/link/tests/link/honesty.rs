@@ -309,7 +309,7 @@ fn with_reports() -> Process {
 }
 
 /// How many of the reports that began in these seconds are sure, and lack a call.
-fn sure_but_robbed_reports(process: &Process, seconds: Range<f64>) -> usize {
+fn sure_but_may_lack_calls_reports(process: &Process, seconds: Range<f64>) -> usize {
     let outcome = process.link();
     let lacks = |id| process.truth.iter().any(|(&call, &request)| request == Some(id) && !outcome.is_right(call));
     let requests = outcome.requests_from(seconds.start).filter(|it| it.0.start_ns < EPOCH_NS + ms(1e3 * seconds.end));
@@ -320,14 +320,14 @@ fn sure_but_robbed_reports(process: &Process, seconds: Range<f64>) -> usize {
 
 #[test]
 fn long_requests_whose_calls_follow_no_event_are_not_sure_without_them() {
-    assert_eq!(sure_but_robbed_reports(&with_reports(), 80.0..160.0), 0);
+    assert_eq!(sure_but_may_lack_calls_reports(&with_reports(), 80.0..160.0), 0);
     let process = with_reports();
     assert!(process.link().percent() >= 90.0 || process.flagged_share_from(80.0) > 0.2);
 }
 
 #[test]
 fn not_even_the_first_long_requests_are_sure_without_their_calls() {
-    assert_eq!(sure_but_robbed_reports(&with_reports(), 0.0..80.0), 0);
+    assert_eq!(sure_but_may_lack_calls_reports(&with_reports(), 0.0..80.0), 0);
 }
 
 /// Reports of two seconds beside steady traffic: at random with so many open on average, or from so many customers without a break.
@@ -362,12 +362,12 @@ fn the_calls_of_long_requests_that_are_mostly_open_are_no_sure_background_work()
             let outcome = process.link();
             let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
             let disowned = outcome.fragments.iter().filter(is_background).count();
-            let robbed = sure_but_robbed_reports(&process, 0.0..90.0);
+            let may_lack_calls = sure_but_may_lack_calls_reports(&process, 0.0..90.0);
             let reports = outcome.requests_from(0.0).filter(|it| it.0.method.as_str() == "PUT /report").count();
             let calls = process.truth.len() + reports - outcome.requests_from(0.0).count();
             assert!(
-                100 * disowned <= calls && 50 * robbed <= reports,
-                "seed {seed}: {disowned} calls, {robbed} reports"
+                100 * disowned <= calls && 50 * may_lack_calls <= reports,
+                "seed {seed}: {disowned} calls, {may_lack_calls} reports"
             );
         }
     }

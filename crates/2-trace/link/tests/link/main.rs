@@ -1,6 +1,7 @@
 //! The link stage through its public interface, on small seeded processes.
 
 mod accuracy;
+mod ambiguity;
 mod background;
 mod blind;
 mod clocks;
@@ -11,7 +12,6 @@ mod drawn;
 mod evidence;
 mod failover;
 mod formats;
-mod haze;
 mod hedges;
 mod hints;
 mod honesty;

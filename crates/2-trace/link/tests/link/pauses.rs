@@ -43,8 +43,8 @@ fn a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it() {
     });
     let outcome = process.link();
     let lost = process.truth.iter().filter(|(call, _)| !outcome.links.contains_key(call));
-    let robbed: Vec<_> = lost.filter_map(|(_, request)| *request).collect();
-    let is_sound = |(request, confidence): (&Span, f32)| confidence < 0.9 || !robbed.contains(&request.id);
+    let may_lack_calls: Vec<_> = lost.filter_map(|(_, request)| *request).collect();
+    let is_sound = |(request, confidence): (&Span, f32)| confidence < 0.9 || !may_lack_calls.contains(&request.id);
     assert!(outcome.requests_from(0.0).all(is_sound), "a sure request lacks its call");
 }
 
@@ -91,7 +91,7 @@ fn no_request_of_a_hurried_crowd_is_certain_without_its_call() {
 /// A longer request that is still open believes in the call, and later lets it go.
 #[test]
 fn a_short_request_is_seldom_sure_without_a_call_that_a_long_one_lets_go() {
-    let (mut robbed, mut sure, mut requests, mut all_sure) = (0, 0, 0, 0);
+    let (mut may_lack_calls, mut sure, mut requests, mut all_sure) = (0, 0, 0, 0);
     for seed in 0..10 {
         let mut process = Process::new(seed);
         process.serve("GET /bill", 30.0, 0.0..30.0, |handler| {
@@ -111,11 +111,14 @@ fn a_short_request_is_seldom_sure_without_a_call_that_a_long_one_lets_go() {
             Fragment::Lone { call, why: Parentless::NotFound } => process.truth[&call.id],
             _ => None,
         }));
-        robbed += victims.len();
+        may_lack_calls += victims.len();
         requests += outcome.requests_from(0.0).count();
         all_sure += outcome.requests_from(0.0).filter(|it| it.1 >= 0.9).count();
         sure += outcome.requests_from(0.0).filter(|it| it.1 >= 0.9 && victims.contains(&it.0.id)).count();
     }
-    assert!(robbed >= 50 && 10 * sure <= robbed, "{sure} of {robbed} are sure without their call");
+    assert!(
+        may_lack_calls >= 50 && 10 * sure <= may_lack_calls,
+        "{sure} of {may_lack_calls} are sure without their call"
+    );
     assert_at_least(100.0 * all_sure as f64 / requests as f64, 71.0);
 }

@@ -66,7 +66,7 @@ fn a_request_is_named_if_it_answers_on_a_call_that_went_to_one_that_vanished() {
     let linked = steps.map(|batch| linker.step(&[batch], &library));
     let mut fragments = linked.iter().flat_map(|it| &it.fragments);
     assert!(fragments.any(|it| *it == Fragment::Lone { call, why: Parentless::NotRecorded }));
-    assert_eq!(Vec::from_iter(linked.into_iter().flat_map(|it| it.robbed)), [waiting.id]);
+    assert_eq!(Vec::from_iter(linked.into_iter().flat_map(|it| it.may_lack_calls)), [waiting.id]);
 }
 
 /// The calls that are not taken for background work, of a timer's and one more that comes just after a gap.
@@ -130,7 +130,7 @@ fn a_call_after_a_brief_kill_is_no_background_work_for_as_long_as_requests_take_
 fn a_call_just_after_a_loss_is_marked_though_its_like_has_been_background_work() {
     let at = |kind, from_ms: i64, until_ms: i64| span(kind, from_ms * MILLISECOND_NS, until_ms * MILLISECOND_NS);
     let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
-    // A job makes the requests' call in a lull. The request of the last call is dropped.
+    // A job makes the requests' call in an idle period. The request of the last call is dropped.
     let calls = Vec::from_iter((16_010..=30_010).step_by(700).map(|ms| at(Kind::Client, ms, ms + 5)));
     let (job, orphan) = (calls[calls.len() - 3], calls[calls.len() - 1]);
     let mut fragments = Vec::new();

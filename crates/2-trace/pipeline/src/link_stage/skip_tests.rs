@@ -1,12 +1,12 @@
-//! One host through both lanes or two owners, with its real matchers.
+//! One host through both pipelines or two owners, with its real matchers.
 
 use reqpath_link::Library;
-use reqpath_records::{Batch, ClockAnchor, Fragment, Kind, MILLISECOND_NS, Parentless, Seats, Span, SpanId};
+use reqpath_records::{Batch, ClockAnchor, Fragment, Kind, MILLISECOND_NS, Parentless, Span, SpanId, WorkerIds};
 use rustc_hash::FxHashMap;
 
 use super::tests::{at, call, grant, with_backlog};
 use super::*;
-use crate::books::Marks;
+use crate::host_states::Marks;
 use crate::library::SharedLibrary;
 use crate::receipt::tests::through_receipt;
 
@@ -43,25 +43,25 @@ fn traffic(call_ms: [i64; 2]) -> Vec<Batch> {
     (0..4 * SECONDS).map(batch).collect()
 }
 
-fn store(book: &mut Host, batches: &[Batch], numbers: Range<usize>) {
+fn store(host_state: &mut Host, batches: &[Batch], numbers: Range<usize>) {
     for number in numbers {
         let [start, end] = [number, number + 1].map(|end| batches[..end].iter().map(|it| it.spans.len() as u64).sum());
         let (position, cut_ns) = (number as u64, batches[number].watermark_ns);
         let like = with_backlog().unlinked[0].clone();
-        book.unlinked.push_back(Stored { position, ordinals: start..end, due_ns: cut_ns, cut_ns, ..like });
+        host_state.unlinked.push_back(Stored { position, ordinals: start..end, due_ns: cut_ns, cut_ns, ..like });
     }
 }
 
-fn link_all(book: &mut Host, batches: &[Batch], skips_ns: &[Range<i64>]) -> Vec<Fragment> {
+fn link_all(host_state: &mut Host, batches: &[Batch], skips_ns: &[Range<i64>]) -> Vec<Fragment> {
     let mut fragments = Vec::new();
-    while let Some(next) = book.next_batch() {
+    while let Some(next) = host_state.next_batch() {
         let instant = Instant::now() + Duration::from_nanos(next.position * BATCH_NS as u64);
-        let now = Moment { instant, is_express: !skips_ns.is_empty(), ..at(time_ns(0)) };
-        let job = book.begin("host".into(), &grant(now), skips_ns, &Seats::default(), false);
+        let now = Moment { instant, is_live_pipeline: !skips_ns.is_empty(), ..at(time_ns(0)) };
+        let job = host_state.begin("host".into(), &grant(now), skips_ns, &WorkerIds::default(), false);
         let bodies = job.batches.iter().chain(&job.ahead).map(|it| Some(batches[it.position as usize].encode()));
         let bodies = Vec::from_iter(bodies).into_iter();
         let done = job.run(bodies, &Default::default(), &Library::default(), &SharedLibrary::default());
-        fragments.extend(book.finish(done, now).0.into_iter().flat_map(|linked| linked.fragments));
+        fragments.extend(host_state.finish(done, now).0.into_iter().flat_map(|linked| linked.fragments));
     }
     fragments
 }
@@ -73,10 +73,10 @@ fn parted_by_skips(call_ms: [i64; 2]) -> Vec<i64> {
     store(&mut main, &batches, 0..76);
     let mut fragments = link_all(&mut main, &batches, &[]);
     store(&mut main, &batches, 76..batches.len());
-    let mut express = main.for_express();
-    express.borrow(&mut main, time_ns(20), 0);
-    let mut committed = link_all(&mut express, &batches, &skips_ns);
-    express.borrow(&mut main, time_ns(20), 0);
+    let mut live_pipeline = main.for_live();
+    live_pipeline.borrow(&mut main, time_ns(20), 0);
+    let mut committed = link_all(&mut live_pipeline, &batches, &skips_ns);
+    live_pipeline.borrow(&mut main, time_ns(20), 0);
     let is_seen = |root: &Span| skips_ns.iter().all(|skip| root.last_ns() < skip.start || skip.end <= root.start_ns);
     committed.retain(|it| is_seen(it.head()) && !matches!(it, Fragment::Unmatched { .. }));
     assert!(committed.iter().filter(|it| it.head().kind == Kind::Client).count() > 100);
@@ -111,21 +111,21 @@ fn a_call_that_outlives_its_request_keeps_its_cause_across_skips() {
 /// The first owner's last checkpoint is at second 40, and it commits what it links up to `lost_s`. Returns the calls that
 /// lack their true cause, once it has had time to learn.
 fn parted_by_a_new_owner(call_ms: [i64; 2], lost_s: usize) -> Vec<Fragment> {
-    let (batches, mut books) = (traffic(call_ms), Books::of_all());
+    let (batches, mut host_states) = (traffic(call_ms), HostStates::of_all());
     let mut fragments = Vec::new();
-    let mut advance = |books: &mut Books, numbers| {
-        let book = books.hosts.entry("host".into()).or_default();
-        store(book, &batches, numbers);
-        fragments.iter().flat_map(Fragment::spans).for_each(|span| book.sealed.insert(span.ordinal));
-        fragments.extend(link_all(book, &batches, &[]));
-        fragments.iter().flat_map(Fragment::spans).for_each(|span| book.sealed.insert(span.ordinal));
-        book.forget_sealed(0);
+    let mut advance = |host_states: &mut HostStates, numbers| {
+        let host_state = host_states.hosts.entry("host".into()).or_default();
+        store(host_state, &batches, numbers);
+        fragments.iter().flat_map(Fragment::spans).for_each(|span| host_state.sealed.insert(span.ordinal));
+        fragments.extend(link_all(host_state, &batches, &[]));
+        fragments.iter().flat_map(Fragment::spans).for_each(|span| host_state.sealed.insert(span.ordinal));
+        host_state.forget_sealed(0);
     };
-    advance(&mut books, 0..160);
-    let mut heirs = books.through_checkpoint();
-    books.take_new_causes();
-    advance(&mut books, 160..4 * lost_s);
-    heirs.recall_causes(&through_receipt(&books.take_new_causes()).causes);
+    advance(&mut host_states, 0..160);
+    let mut heirs = host_states.through_checkpoint();
+    host_states.take_new_causes();
+    advance(&mut host_states, 160..4 * lost_s);
+    heirs.recall_causes(&through_receipt(&host_states.take_new_causes()).causes);
     advance(&mut heirs, 160..batches.len());
     assert_eq!(fragments.iter().flat_map(Fragment::spans).count(), batches.iter().flat_map(|it| &it.spans).count());
     fragments.retain(|it| !matches!(it, Fragment::Detached { call, cause, .. } if cause.0 + 1 == call.span.id.0));
@@ -142,16 +142,16 @@ fn a_call_that_outlives_its_request_keeps_its_cause_when_its_host_changes_owner(
 
 #[test]
 fn one_whose_cause_an_heir_cannot_find_again_does_not_pass_as_background_work() {
-    let (batches, mut books) = (traffic([-1, 4000]), Books::of_all());
-    let book = books.hosts.entry("host".into()).or_default();
-    store(book, &batches, 0..80);
-    link_all(book, &batches, &[]);
-    book.linked.clear();
-    let mut heirs = books.through_checkpoint();
+    let (batches, mut host_states) = (traffic([-1, 4000]), HostStates::of_all());
+    let host_state = host_states.hosts.entry("host".into()).or_default();
+    store(host_state, &batches, 0..80);
+    link_all(host_state, &batches, &[]);
+    host_state.linked.clear();
+    let mut heirs = host_states.through_checkpoint();
     let heir = heirs.hosts.entry("host".into()).or_default();
     store(heir, &batches, 160..batches.len());
     // The batches in between are sealed and gone, and were no pause of the agent.
-    heir.book.sealed.insert_all(0..heir.book.unlinked[0].ordinals.start);
+    heir.host_state.sealed.insert_all(0..heir.host_state.unlinked[0].ordinals.start);
     heir.former_clocks = Default::default();
     let lone = link_all(heir, &batches, &[]).into_iter().filter_map(|fragment| match fragment {
         Fragment::Lone { call, why } if call.start_ns < time_ns(40) => Some(why),

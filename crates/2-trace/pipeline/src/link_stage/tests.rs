@@ -1,13 +1,13 @@
 use reqpath_link::{InstanceReport, Library};
 use reqpath_records::{
-    Batch, ClockAnchor, Endpoint, FormerClock, Fragment, Instance, Kind, Linked, Parentless, Rating, Seats, Span,
-    SpanId, Stuck,
+    Batch, ClockAnchor, Endpoint, FormerClock, Fragment, Instance, Kind, Linked, Parentless, Rating, Span, SpanId,
+    Stuck, WorkerIds,
 };
 
 use rustc_hash::FxHashSet;
 
 use super::*;
-use crate::books::identity;
+use crate::host_states::identity;
 use crate::library::SharedLibrary;
 use crate::linking::job::Output;
 
@@ -66,7 +66,7 @@ pub(super) fn at(time_ns: i64) -> Moment {
         horizon_ns: time_ns,
         slowest_ns: time_ns,
         stuck_after: Duration::MAX,
-        is_express: false,
+        is_live_pipeline: false,
         gives_way: false,
         is_overloaded: false,
         reach_ns_max: i64::MAX,
@@ -77,39 +77,46 @@ pub(super) fn grant(now: Moment) -> Grant {
     Credit::default().grant(0, 0.0, Vec::new(), now)
 }
 
-fn begin(book: &mut Host) -> Job {
-    book.begin("host".into(), &grant(at(START_NS)), &[], &Seats::default(), false)
+fn begin(host_state: &mut Host) -> Job {
+    host_state.begin("host".into(), &grant(at(START_NS)), &[], &WorkerIds::default(), false)
 }
 
 /// Returns the given-up calls that the assemblers are told of.
-fn step(book: &mut Host, output: Output) -> Vec<u64> {
-    let Job { host, linker, .. } = begin(book);
-    let (_, told) = book.finish(Done { host, linker: Some(linker), output: Some(output) }, at(START_NS));
+fn step(host_state: &mut Host, output: Output) -> Vec<u64> {
+    let Job { host, linker, .. } = begin(host_state);
+    let (_, told) = host_state.finish(Done { host, linker: Some(linker), output: Some(output) }, at(START_NS));
     ordinals(told)
 }
 
-/// Runs a real job on the book's next batches, with these contents. `sealed_ids` stands for the stored traces.
-pub(crate) fn link(book: &mut Host, batches: &[Batch], sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>) -> Linked {
-    link_with_some_gone(book, batches, sealed_ids, None)
+/// Runs a real job on the host state's next batches, with these contents. `sealed_ids` stands for the stored traces.
+pub(crate) fn link(
+    host_state: &mut Host,
+    batches: &[Batch],
+    sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>,
+) -> Linked {
+    link_with_some_gone(host_state, batches, sealed_ids, None)
 }
 
 pub(crate) fn link_with_some_gone(
-    book: &mut Host,
+    host_state: &mut Host,
     batches: &[Batch],
     sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>,
     gone_until_ns: Option<i64>,
 ) -> Linked {
-    let mut job =
-        Job { batches: book.unlinked.range(..batches.len()).cloned().collect(), flushes: true, ..begin(book) };
-    job.linker.begin(book, &job.batches, false);
+    let mut job = Job {
+        batches: host_state.unlinked.range(..batches.len()).cloned().collect(),
+        flushes: true,
+        ..begin(host_state)
+    };
+    job.linker.begin(host_state, &job.batches, false);
     let bodies = Vec::from_iter(batches.iter().map(|batch| Some(batch.encode())));
-    let sealed = job.linker.doubles.unread(&job.batches).into_iter().map(|period| {
+    let sealed = job.linker.dedup.unread(&job.batches).into_iter().map(|period| {
         let spans = sealed_ids(period.between_ns).into_iter().map(|id| identity(&Span { id, ..call(0) })).collect();
-        crate::books::Sealed { period, spans, gone_until_ns }
+        crate::host_states::Sealed { period, spans, gone_until_ns }
     });
-    let sealed = crate::linking::doubles::Known { sealed: sealed.collect(), ..Default::default() };
+    let sealed = crate::linking::dedup::Known { sealed: sealed.collect(), ..Default::default() };
     let done = job.run(bodies.into_iter(), &sealed, &Library::default(), &SharedLibrary::default());
-    book.finish(done, at(START_NS)).0.unwrap()
+    host_state.finish(done, at(START_NS)).0.unwrap()
 }
 
 fn ordinals(spans: impl IntoIterator<Item = Span>) -> Vec<u64> {
@@ -119,28 +126,31 @@ fn ordinals(spans: impl IntoIterator<Item = Span>) -> Vec<u64> {
 /// Its agent may be cut off, and a next owner begins to link only with a batch.
 #[test]
 fn a_batch_stays_for_as_long_as_any_survivor() {
-    let mut book = with_backlog();
-    book.linked = std::mem::take(&mut book.unlinked);
-    let end = book.linked.back().unwrap().ordinals.end;
-    (1..end).for_each(|ordinal| book.sealed.insert(ordinal));
-    book.linked.pop_front();
-    book.survivors.push(call(0));
-    book.forget_sealed(START_NS);
-    assert_eq!(Vec::from_iter(book.batches().map(|batch| batch.ordinals.end)), [end]);
-    book.sealed.insert(0);
-    book.forget_sealed(START_NS);
-    assert_eq!(book.batches().count(), 0);
+    let mut host_state = with_backlog();
+    host_state.linked = std::mem::take(&mut host_state.unlinked);
+    let end = host_state.linked.back().unwrap().ordinals.end;
+    (1..end).for_each(|ordinal| host_state.sealed.insert(ordinal));
+    host_state.linked.pop_front();
+    host_state.survivors.push(call(0));
+    host_state.forget_sealed(START_NS);
+    assert_eq!(Vec::from_iter(host_state.batches().map(|batch| batch.ordinals.end)), [end]);
+    host_state.sealed.insert(0);
+    host_state.forget_sealed(START_NS);
+    assert_eq!(host_state.batches().count(), 0);
 }
 
 #[test]
-fn a_next_owner_tells_once_of_the_given_up_calls_that_were_sealed_and_keeps_them_for_new_seats() {
+fn a_next_owner_tells_once_of_the_given_up_calls_that_were_sealed_and_keeps_them_for_new_workers() {
     let given_up =
         |ordinals: &[u64]| Output { given_up: ordinals.iter().copied().map(call).collect(), ..Output::default() };
-    let mut book = Host::default();
-    assert_eq!(step(&mut book, given_up(&[0, 1, 3])), [0; 0]);
+    let mut host_state = Host::default();
+    assert_eq!(step(&mut host_state, given_up(&[0, 1, 3])), [0; 0]);
 
     let mut successor = Host::from(
-        reqpath_platform::tagged::decode::<crate::books::Book>(&reqpath_platform::tagged::encode(&book.book)).unwrap(),
+        reqpath_platform::tagged::decode::<crate::host_states::HostState>(&reqpath_platform::tagged::encode(
+            &host_state.host_state,
+        ))
+        .unwrap(),
     );
     [0, 1, 3, 6, 9].into_iter().for_each(|ordinal| successor.sealed.insert(ordinal));
     assert_eq!(step(&mut successor, given_up(&[3, 6, 7, 9])), [6, 9]);
@@ -155,12 +165,14 @@ fn a_next_owner_tells_once_of_the_given_up_calls_that_were_sealed_and_keeps_them
 #[test]
 fn a_next_owner_knows_until_when_calls_were_given_up_that_it_does_not_have() {
     for (calls, age_s, is_forgotten) in [(2000, 119, false), (2001, 0, true), (1, 121, true), (1, 1801, false)] {
-        let mut book = Host::default();
-        step(&mut book, Output { given_up: (0..calls).map(call).collect(), ..Output::default() });
-        book.forget_sealed(START_NS + age_s * SECOND_NS);
+        let mut host_state = Host::default();
+        step(&mut host_state, Output { given_up: (0..calls).map(call).collect(), ..Output::default() });
+        host_state.forget_sealed(START_NS + age_s * SECOND_NS);
         let successor = Host::from(
-            reqpath_platform::tagged::decode::<crate::books::Book>(&reqpath_platform::tagged::encode(&book.book))
-                .unwrap(),
+            reqpath_platform::tagged::decode::<crate::host_states::HostState>(&reqpath_platform::tagged::encode(
+                &host_state.host_state,
+            ))
+            .unwrap(),
         );
         let may_have = |time_ns| successor.forgotten_calls.may_have(Some(call(0).method), time_ns);
         assert_eq!([START_NS, START_NS + SECOND_NS].map(may_have), [is_forgotten, false]);
@@ -171,11 +183,11 @@ fn a_next_owner_knows_until_when_calls_were_given_up_that_it_does_not_have() {
 fn a_call_that_was_left_in_the_middle_of_its_answer_is_kept_too() {
     let [mut left, failed] = [0, 1].map(|ordinal| Span { status: 200, resp_bytes: 42, ..call(ordinal) });
     left.facts.outcome = Some(reqpath_records::Outcome::GaveUp);
-    let mut book = with_backlog();
-    link(&mut book, &[Batch { spans: vec![left, failed], ..Batch::empty("host".into(), START_NS + 1) }], |_| {
+    let mut host_state = with_backlog();
+    link(&mut host_state, &[Batch { spans: vec![left, failed], ..Batch::empty("host".into(), START_NS + 1) }], |_| {
         Default::default()
     });
-    assert_eq!(Vec::from_iter(book.given_up.iter().map(|call| call.id)), [left.id]);
+    assert_eq!(Vec::from_iter(host_state.given_up.iter().map(|call| call.id)), [left.id]);
 }
 
 #[test]
@@ -189,36 +201,36 @@ fn a_span_that_is_sealed_in_a_later_batch_is_not_linked_as_an_open_one() {
 
 #[test]
 fn an_idle_host_gives_up_its_linker_and_its_models_after_ten_minutes() {
-    let mut book = Host::default();
-    step(&mut book, Output { models: Some("models".into()), ..Output::default() });
-    book.rest_if_dormant(599 * SECOND_NS);
-    assert!(!book.work.has_stopped() && !book.models.is_empty());
-    book.rest_if_dormant(601 * SECOND_NS);
-    let job = begin(&mut book);
+    let mut host_state = Host::default();
+    step(&mut host_state, Output { models: Some("models".into()), ..Output::default() });
+    host_state.rest_if_dormant(599 * SECOND_NS);
+    assert!(!host_state.work.has_stopped() && !host_state.models.is_empty());
+    host_state.rest_if_dormant(601 * SECOND_NS);
+    let job = begin(&mut host_state);
     assert!(job.is_new && job.models.is_empty());
 }
 
 #[test]
 fn what_was_open_stays_so_when_a_silent_host_is_flushed() {
-    let mut book = Host::default();
+    let mut host_state = Host::default();
     for report in [hanging(), InstanceReport { stuck: Vec::new(), ..hanging() }] {
-        step(&mut book, Output { reports: Some(vec![report]), ..Output::default() });
+        step(&mut host_state, Output { reports: Some(vec![report]), ..Output::default() });
     }
-    assert_eq!(book.reports, Some(vec![hanging()]));
+    assert_eq!(host_state.reports, Some(vec![hanging()]));
 }
 
 /// A next owner links them again, and would take a hole for a pause of the agent.
 #[test]
 fn an_empty_batch_stays_among_the_linked_ones() {
-    let mut book = with_backlog();
-    book.unlinked[1].ordinals = 1000..1000;
-    step(&mut book, Output { batches: 3, ..Output::default() });
-    assert_eq!(Vec::from_iter(book.linked.iter().map(|batch| batch.cut_ns / SECOND_NS)), [100, 101, 102]);
+    let mut host_state = with_backlog();
+    host_state.unlinked[1].ordinals = 1000..1000;
+    step(&mut host_state, Output { batches: 3, ..Output::default() });
+    assert_eq!(Vec::from_iter(host_state.linked.iter().map(|batch| batch.cut_ns / SECOND_NS)), [100, 101, 102]);
 }
 
 /// A backlog of 300 s with 1,000 spans in each, which has all arrived behind the horizon.
 pub(super) fn with_backlog() -> Host {
-    let batch = |second: u64| crate::books::Stored {
+    let batch = |second: u64| crate::host_states::Stored {
         position: 0,
         blob: Default::default(),
         bytes: 0..1,
@@ -230,28 +242,29 @@ pub(super) fn with_backlog() -> Host {
         sent_after_ns: 0,
         marks: Default::default(),
     };
-    let mut book = Host::default();
-    book.unlinked.extend((0..300).map(batch));
-    book
+    let mut host_state = Host::default();
+    host_state.unlinked.extend((0..300).map(batch));
+    host_state
 }
 
 #[test]
 fn a_next_owner_tells_of_a_former_clock_once_the_batches_of_the_jump_are_gone() {
-    let told = |book: &mut Host, batches: &[(usize, i64)]| {
+    let told = |host_state: &mut Host, batches: &[(usize, i64)]| {
         let batch = |&(_, offset_ns): &(usize, i64)| {
             let anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 1 });
             Batch { anchor, ..Batch::empty("host".into(), START_NS + offset_ns) }
         };
         let stored = |&(number, _): &(usize, i64)| with_backlog().unlinked[number].clone();
-        (book.linked, book.unlinked) = (Default::default(), batches.iter().map(stored).collect());
-        link(book, &Vec::from_iter(batches.iter().map(batch)), |_| unreachable!()).former_clocks
+        (host_state.linked, host_state.unlinked) = (Default::default(), batches.iter().map(stored).collect());
+        link(host_state, &Vec::from_iter(batches.iter().map(batch)), |_| unreachable!()).former_clocks
     };
-    let (mut books, host, offset_ns) = (Books::of_all(), Name::new("host"), 60 * SECOND_NS);
-    let (book, former) = (books.hosts.entry(host).or_default(), [FormerClock { until_ordinal: 2000, offset_ns }]);
-    assert_eq!(told(book, &[(0, offset_ns), (1, offset_ns), (2, 0)]), former);
-    assert_eq!(told(book, &[(3, 0)]), []);
+    let (mut host_states, host, offset_ns) = (HostStates::of_all(), Name::new("host"), 60 * SECOND_NS);
+    let (host_state, former) =
+        (host_states.hosts.entry(host).or_default(), [FormerClock { until_ordinal: 2000, offset_ns }]);
+    assert_eq!(told(host_state, &[(0, offset_ns), (1, offset_ns), (2, 0)]), former);
+    assert_eq!(told(host_state, &[(3, 0)]), []);
     for again in [&[(4, 0)][..], &[(1, offset_ns), (2, 0)]] {
-        assert_eq!(told(books.through_checkpoint().hosts.get_mut(&host).unwrap(), again), former);
+        assert_eq!(told(host_states.through_checkpoint().hosts.get_mut(&host).unwrap(), again), former);
     }
 }
 
@@ -262,33 +275,34 @@ fn a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_van
         Span { kind, start_ns, end_ns: Some(end_ns), status: 200, error: Some(false), ..call(id) }
     };
     let batch = |spans| [Batch { spans, ..Batch::empty("host".into(), START_NS + SECOND_NS) }];
-    let mut book = with_backlog();
+    let mut host_state = with_backlog();
     let fragments = vec![Fragment::Lone { call: span(2, Kind::Client, [101, 200]), why: Parentless::NotRecorded }];
-    let linked = Linked { fragments, ..link(&mut book, &batch(Vec::new()), |_| unreachable!()) };
-    let mut job = book.begin("host".into(), &grant(at(START_NS)), &[], &Seats::default(), true);
+    let linked = Linked { fragments, ..link(&mut host_state, &batch(Vec::new()), |_| unreachable!()) };
+    let mut job = host_state.begin("host".into(), &grant(at(START_NS)), &[], &WorkerIds::default(), true);
     job.linker.follow_orphans(&linked);
     let done = job.run(Vec::new().into_iter(), &Default::default(), &Library::default(), &SharedLibrary::default());
-    book.finish(done, at(START_NS));
-    book.note_robbed();
-    book.lend(Default::default());
+    host_state.finish(done, at(START_NS));
+    host_state.note_may_lack_calls();
+    host_state.lend(Default::default());
     let requests = vec![span(3, Kind::Server, [50, 600]), span(4, Kind::Server, [300, 600])];
-    assert_eq!(link(&mut book, &batch(requests), |_| unreachable!()).robbed, [SpanId(3)]);
+    assert_eq!(link(&mut host_state, &batch(requests), |_| unreachable!()).may_lack_calls, [SpanId(3)]);
 }
 
 #[test]
 fn an_agents_pause_is_told_though_its_host_moved_meanwhile() {
-    let pause_ns = |book: &mut Host, number: usize, after_ms: i64| {
+    let pause_ns = |host_state: &mut Host, number: usize, after_ms: i64| {
         let anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
         let batch = Batch { anchor, ..Batch::empty("host".into(), START_NS + after_ms * 1_000_000) };
-        (book.linked, book.unlinked) = (Default::default(), [with_backlog().unlinked[number].clone()].into());
-        link(book, &[batch], |_| unreachable!()).progress.uncovered.first().map(|it| (it.from_ns, it.until_ns))
+        (host_state.linked, host_state.unlinked) =
+            (Default::default(), [with_backlog().unlinked[number].clone()].into());
+        link(host_state, &[batch], |_| unreachable!()).progress.uncovered.first().map(|it| (it.from_ns, it.until_ns))
     };
-    let (mut books, host) = (Books::of_all(), Name::new("host"));
-    let book = books.hosts.entry(host).or_default();
-    assert_eq!([(0, 0), (1, 4000)].map(|(number, ms)| pause_ns(book, number, ms).is_some()), [false, true]);
-    let told = |number, ms| pause_ns(books.through_checkpoint().hosts.get_mut(&host).unwrap(), number, ms);
+    let (mut host_states, host) = (HostStates::of_all(), Name::new("host"));
+    let host_state = host_states.hosts.entry(host).or_default();
+    assert_eq!([(0, 0), (1, 4000)].map(|(number, ms)| pause_ns(host_state, number, ms).is_some()), [false, true]);
+    let told = |number, ms| pause_ns(host_states.through_checkpoint().hosts.get_mut(&host).unwrap(), number, ms);
     assert_eq!(told(2, 8000), Some((START_NS + 4 * SECOND_NS, START_NS + 8 * SECOND_NS)));
-    // The agent ran on, or the next owner links a batch again. The assemblers' lore has the earlier pause.
+    // The agent ran on, or the next owner links a batch again. The assemblers' checkpoint has the earlier pause.
     assert_eq!([told(2, 4250), told(0, 0), told(1, 4000)], [None; 3]);
 }
 

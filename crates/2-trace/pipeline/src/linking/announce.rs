@@ -10,8 +10,8 @@ use super::credit::{REACH_NS, WINDOW_NS};
 use super::job::{decode, keep_wanted};
 use super::{Host, Moment};
 use crate::Context;
-use crate::books::Stored;
 use crate::fetch::fetch_all;
+use crate::host_states::Stored;
 use crate::ordinals::Ordinals;
 
 /// An announcement costs a second join key for each span, which a linker that is about to take them can do without.
@@ -19,8 +19,8 @@ const WAIT_NS_MIN: i64 = 250 * MILLISECOND_NS;
 const STEP_SPANS_MAX: u64 = 100_000;
 /// A host with more than this announced is left behind.
 const HOST_SPANS_MAX: u64 = 1_000_000;
-/// A seat with more than this holds the horizon.
-pub(crate) const SEAT_SPANS_MAX: u64 = 3 * HOST_SPANS_MAX;
+/// A worker with more than this holds the horizon.
+pub(crate) const WORKER_SPANS_MAX: u64 = 3 * HOST_SPANS_MAX;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// Batches are counted from the first that this owner had.
@@ -126,7 +126,7 @@ impl Host {
         };
         let has_failed = joined.failed.is_some_and(|at| now.instant - at < RETRY_AFTER);
         if !is_wanted
-            || !self.namesakes.is_empty()
+            || !self.name_clash.is_empty()
             || has_failed
             || joined.is_announcing
             || work.announced_view != joined.view
@@ -167,7 +167,8 @@ impl Host {
         if !std::mem::take(&mut joined.is_announcing) || view != joined.view || first > joined.announced {
             return Vec::new();
         }
-        let news = made.into_iter().skip(joined.announced - first).zip(self.book.unlinked.range(joined.ahead()..));
+        let news =
+            made.into_iter().skip(joined.announced - first).zip(self.host_state.unlinked.range(joined.ahead()..));
         let news = news.take_while(|(_, batch)| !batch.marks.is_lent());
         let enter = |((mut announced, end), batch): ((Announced, BatchEnd), &Stored)| {
             if joined.ahead() == 0 {
@@ -175,7 +176,7 @@ impl Host {
             }
             (joined.announced, joined.ends[1]) = (joined.announced + 1, Some(end));
             joined.announced_spans += batch.spans();
-            // Only the books can tell whether a farewell was the last, once it is linked.
+            // Only the host states can tell whether a farewell was the last, once it is linked.
             announced.progress.last = false;
             announced
         };

@@ -5,9 +5,9 @@ use reqpath_catalog::{Backlog, Cause, Pacing};
 use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
 
 use super::credit::WINDOW_NS;
-use super::{Books, Host, Moment};
-use crate::books::Stored;
-use crate::roll::SILENT_AFTER_NS;
+use super::{Host, HostStates, Moment};
+use crate::clashing_agents::SILENT_AFTER_NS;
+use crate::host_states::Stored;
 
 /// More than shipping and linking usually take.
 const BACKLOG_NS_MIN: i64 = 2 * SECOND_NS;
@@ -19,7 +19,8 @@ const PATIENCE_NS: i64 = 10 * SECOND_NS;
 const FLEET_AWAITED_NS: i64 = 60 * SECOND_NS;
 /// Agents that were cut off together are all back this long after the first.
 const GATHER_NS: i64 = 3 * SECOND_NS;
-/// A minute. While a host's present is being linked, the rest of its backlog would only crowd the links and the feed.
+/// A minute. While a host's present is being linked, the rest of its backlog would only crowd the links and the ingest
+/// log.
 const BACKLOG_BATCHES_MAX: usize = 240;
 
 /// An agent that trails the fleet is waited for while it ships a quarter faster than time passes.
@@ -92,7 +93,7 @@ impl Host {
         let (position_ns, patience) = (self.position_ns(), &mut self.work.patience);
         // The fleet counts as cut off only once its new owners have said that they wait for it.
         let begins_afresh = is_expected && is_near_horizon && fleet_shipped_ns.is_none();
-        let waited_since_ns = if begins_afresh { uptime_ns } else { self.book.heard.uptime_ns };
+        let waited_since_ns = if begins_afresh { uptime_ns } else { self.host_state.heard.uptime_ns };
         let before = patience.seen.replace(seen).unwrap_or((waited_since_ns, shipped_ns, is_live));
         let fleet_shipped_ns = fleet_shipped_ns.unwrap_or(now.read_at.time_ns);
         let lost_ns = ((uptime_ns - before.0) / 4 * 5).saturating_sub(shipped_ns.saturating_sub(before.1).max(0));
@@ -108,7 +109,7 @@ impl Host {
         if before.2 && looked_ns > 0 && now.read_at.time_ns - looked_ns > SILENT_AFTER_NS / 2 {
             patience.leapt_ns = Some(uptime_ns);
         }
-        patience.heard_ns = self.book.heard.uptime_ns;
+        patience.heard_ns = self.host_state.heard.uptime_ns;
         patience.gathering.take_if(|(until_ns, _)| uptime_ns >= *until_ns);
     }
 
@@ -131,44 +132,50 @@ impl Host {
         (is_awaited || !is_silent).then_some(Backlog { cause, is_awaited, front_ns, hosts: Vec::new() })
     }
 
-    /// How much its agent has shipped since the next batch that is this lane's to link.
+    /// How much its agent has shipped since the next batch that is this pipeline's to link.
     pub(crate) fn waited_ns(&self) -> i64 {
         self.next_batch().map_or(0, |batch| self.shipped_through_ns.saturating_sub(batch.cut_ns).max(0))
     }
 
-    /// Whether an express lane would bring its present sooner.
+    /// Whether a live pipeline would bring its present sooner.
     fn is_behind(&self, backlog: &Backlog, now: Moment) -> bool {
         let age_ns = now.time_ns.saturating_sub(self.position_ns());
         let is_queued = self.waited_ns() > SECOND_NS && age_ns > BEHIND_NS;
         let is_shipping =
-            self.heard.time_ns.saturating_sub(self.shipped_through_ns) > FINAL_WITHIN_NS && !now.is_express;
+            self.heard.time_ns.saturating_sub(self.shipped_through_ns) > FINAL_WITHIN_NS && !now.is_live_pipeline;
         backlog.is_awaited && !self.work.pace.is_hot() && (is_queued || is_shipping)
     }
 }
 
-/// `unloaded` are the hosts whose books cannot be read.
-pub(crate) fn survey(books: &mut Books, unloaded: &[Name], fleet_shipped_ns: Option<i64>, now: Moment) -> Pacing {
+/// `unloaded` are the hosts whose host states cannot be read.
+pub(crate) fn survey(
+    host_states: &mut HostStates,
+    unloaded: &[Name],
+    fleet_shipped_ns: Option<i64>,
+    now: Moment,
+) -> Pacing {
     let (mut pacing, mut positions_ns, mut shipped_ns, mut delays_ns) = (Pacing::default(), vec![], vec![], vec![]);
     let is_catching_up = now.time_ns - now.slowest_ns > BEHIND_NS;
-    for (&host, book) in &mut books.hosts {
-        book.follow_agent(now, fleet_shipped_ns);
-        let (backlog, is_live) = (book.backlog(now), book.is_live(now.read_at));
+    for (&host, host_state) in &mut host_states.hosts {
+        host_state.follow_agent(now, fleet_shipped_ns);
+        let (backlog, is_live) = (host_state.backlog(now), host_state.is_live(now.read_at));
         let is_awaited = backlog.as_ref().is_some_and(|backlog| backlog.is_awaited);
         // Hosts that fall silent must still meet their deadlines, but those that an outage has silenced get time to return.
-        if (is_live || is_awaited && is_catching_up) && book.position_ns() > now.slowest_ns - WAIT_NS {
-            positions_ns.push(book.position_ns());
+        if (is_live || is_awaited && is_catching_up) && host_state.position_ns() > now.slowest_ns - WAIT_NS {
+            positions_ns.push(host_state.position_ns());
         }
-        shipped_ns.extend(is_live.then_some(book.shipped_through_ns));
-        delays_ns.extend((is_live && !book.work.pace.is_hot()).then(|| book.waited_ns()));
+        shipped_ns.extend(is_live.then_some(host_state.shipped_through_ns));
+        delays_ns.extend((is_live && !host_state.work.pace.is_hot()).then(|| host_state.waited_ns()));
         pacing.active += u32::from(is_live);
-        match book.ahead.as_ref().filter(|_| is_live) {
+        match host_state.ahead.as_ref().filter(|_| is_live) {
             Some(ahead) if !ahead.is_lent => {
                 pacing.stranded = (pacing.stranded.0 + 1, pacing.stranded.1.max(ahead.from_ns))
             }
-            Some(_) if book.unlinked.len() > BACKLOG_BATCHES_MAX => pacing.held.push((Backlog::key(host), false)),
+            Some(_) if host_state.unlinked.len() > BACKLOG_BATCHES_MAX => pacing.held.push((Backlog::key(host), false)),
             _ => {}
         }
-        pacing.behind += u32::from(backlog.as_ref().is_some_and(|backlog| is_live && book.is_behind(backlog, now)));
+        pacing.behind +=
+            u32::from(backlog.as_ref().is_some_and(|backlog| is_live && host_state.is_behind(backlog, now)));
         pacing.backlogs.extend(backlog.map(|backlog| Backlog { hosts: vec![Backlog::key(host)], ..backlog }));
     }
     let hosts = Vec::from_iter(unloaded.iter().copied().map(Backlog::key));

@@ -1,7 +1,7 @@
 //! Flow control: which batches may be linked now, so that what waits in memory is a few seconds of traffic.
 //!
 //! A batch that can still be in time is linked at once. A late one is in no hurry, so it keeps in step with the hosts
-//! that hold the other parts of its traces, and waits in its pack until memory has been given back.
+//! that hold the other parts of its traces, and waits in its log object until memory has been given back.
 
 use std::time::Duration;
 
@@ -9,17 +9,17 @@ use reqpath_records::{FINAL_WITHIN_NS, SECOND_NS};
 use tokio::time::Instant;
 
 use super::work::Moment;
-use crate::books::Stored;
+use crate::host_states::Stored;
 
 /// How far a host that keeps in step may be ahead of the last.
 pub(crate) const WINDOW_NS: i64 = 2 * SECOND_NS;
 /// Hosts that are further apart have backlogs of their own, and neither waits for the other.
 pub(crate) const REACH_NS: i64 = 60 * SECOND_NS;
-/// What late batches may add to the spans in memory, in seconds of the seat's traffic and at least.
+/// What late batches may add to the spans in memory, in seconds of the worker's traffic and at least.
 const LATE_CREDIT: (f32, u64) = (1.5, 100);
 /// The same while some node is short of memory. All batches then count as late.
 const SHORT_CREDIT: (f32, u64) = (0.25, 100);
-/// Past this, timely batches keep in step too: most of the seat's traces must be waiting for some slow host.
+/// Past this, timely batches keep in step too: most of the worker's traces must be waiting for some slow host.
 const TIMELY_CREDIT: (f32, u64) = (10.0, 50_000);
 /// Spans that have not left by then wait for later batches, as those of a long request do.
 const PAUSE_MAX: Duration = Duration::from_millis(700);
@@ -39,7 +39,7 @@ pub(crate) struct Grant {
 }
 
 impl Credit {
-    /// `fronts_ns` are how far the hosts are linked that are behind and waited for, on any seat.
+    /// `fronts_ns` are how far the hosts are linked that are behind and waited for, on any worker.
     pub fn grant(&mut self, held: u64, spans_per_s: f32, fronts_ns: Vec<i64>, now: Moment) -> Grant {
         let spans = |(seconds, least): (f32, u64)| least.max((seconds * spans_per_s) as u64);
         let has_paused = self.paused_since.is_some_and(|since| now.instant - since > PAUSE_MAX);

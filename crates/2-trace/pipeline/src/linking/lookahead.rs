@@ -4,7 +4,7 @@
 use reqpath_records::{Batch, SECOND_NS, SpanId};
 use rustc_hash::FxHashSet;
 
-use crate::books::{Book, Stored};
+use crate::host_states::{HostState, Stored};
 use crate::ordinals::Ordinals;
 
 pub(crate) const LOOKAHEAD_NS: i64 = 60 * SECOND_NS;
@@ -45,7 +45,7 @@ impl Lookahead {
     }
 }
 
-impl Book {
+impl HostState {
     /// Those to scan before the first `taken` unlinked batches are linked.
     pub(crate) fn unscanned(&mut self, taken: usize, unwanted: &mut Ordinals) -> Vec<Stored> {
         let end = self.sealed.end().max(unwanted.end());

@@ -1,4 +1,4 @@
-//! In an overload the express lane passes over the same times on every host, and does not read their batches.
+//! In an overload the live pipeline passes over the same times on every host, and does not read their batches.
 
 use std::ops::Range;
 
@@ -7,11 +7,12 @@ use reqpath_link::{HostLinker, Library, Options};
 use reqpath_records::{Batch, ClockAnchor, Fragment, Lapse, Linked, SECOND_NS, Span, Uncovered};
 
 use super::job::{Cutoff, Job, Linker, link};
-use super::namesakes::Namesakes;
-use super::{Books, Host, Moment};
-use crate::books::{BATCH_GAP_NS_MAX, Stored};
+use super::name_clash::NameClash;
+use super::{Host, HostStates, Moment};
+use crate::host_states::{BATCH_GAP_NS_MAX, Stored};
 
-/// A linker leaves to the main lane what began this soon after a skip, having missed the first calls of open requests.
+/// A linker leaves to the backlog pipeline what began this soon after a skip, having missed the first calls of open
+/// requests.
 const WARM_UP_NS: i64 = SECOND_NS / 4;
 /// A host that is further from the middle one has its own reasons.
 const SPREAD_NS: i64 = 6 * SECOND_NS;
@@ -37,12 +38,16 @@ impl Host {
 }
 
 /// See [`Pacing::front_ns`](reqpath_catalog::Pacing::front_ns). The middle host moves by whole steps, and this does not.
-pub(crate) fn front_ns(books: &Books, skips_ns: &[Range<i64>], median_ns: i64, now: Moment) -> Option<i64> {
+pub(crate) fn front_ns(host_states: &HostStates, skips_ns: &[Range<i64>], median_ns: i64, now: Moment) -> Option<i64> {
     let closed_up = |ns: i64| {
         skips_ns.iter().fold(ns, |sum, it| sum.saturating_add(it.end.saturating_sub(it.start.max(ns)).max(0)))
     };
     let (median_ns, mut sum, mut weights) = (closed_up(median_ns), 0.0, 0.0);
-    for Host { work, .. } in books.hosts.values().filter(|book| book.is_live(now.read_at) && !book.work.pace.is_hot()) {
+    for Host { work, .. } in host_states
+        .hosts
+        .values()
+        .filter(|host_state| host_state.is_live(now.read_at) && !host_state.work.pace.is_hot())
+    {
         let lead_ns = closed_up(work.linked_ns().unwrap_or(0)).saturating_sub(median_ns);
         let weight = if (-SPREAD_NS..SPREAD_NS).contains(&lead_ns) { 1.0 + work.pace.spans_per_s() } else { 0.0 };
         (sum, weights) = (sum + weight * lead_ns as f32, weights + weight);
@@ -50,7 +55,7 @@ pub(crate) fn front_ns(books: &Books, skips_ns: &[Range<i64>], median_ns: i64, n
     (weights > 0.0).then(|| median_ns + (sum / weights) as i64)
 }
 
-/// Takes a job's linker across a skip, or into its slice.
+/// Takes a job's linker across a skip, or into its live window.
 #[derive(Default)]
 pub(crate) struct Seam {
     from_ns: i64,
@@ -95,7 +100,8 @@ impl Seam {
     pub fn break_off(&mut self, Job { host, linker, untold, .. }: &mut Job) {
         if self.has_unread || self.early.is_some() {
             let matcher = std::mem::replace(&mut linker.matcher, HostLinker::new(*host, Options::default()));
-            (linker.matcher, linker.namesakes) = (matcher.without_spans(), Namesakes::after(linker.namesakes.roll()));
+            (linker.matcher, linker.name_clash) =
+                (matcher.without_spans(), NameClash::after(linker.name_clash.clashing_agents()));
             self.left = std::mem::take(untold).to_vec();
         }
         if let Some(&Batch { watermark_ns, anchor: Some(anchor), .. }) = self.early.as_ref() {
@@ -115,7 +121,8 @@ impl Seam {
     }
 }
 
-/// For a lane's first batch of a host. If that begins a run, its agent was away as the slice began, however briefly.
+/// For a pipeline's first batch of a host. If that begins a run, its agent was away as the live window began, however
+/// briefly.
 pub(crate) fn left_off_before_run(first: &Batch) -> Option<(i64, ClockAnchor)> {
     let run = first.coverage.as_ref().filter(|coverage| coverage.from_ns == coverage.began_ns)?;
     Some((run.began_ns.saturating_sub(BATCH_GAP_NS_MAX), first.anchor?))

@@ -1,5 +1,6 @@
-//! The matchers of ended slices, for the slices that follow. One that starts from saved models must choose and prove its
-//! engines again, which costs several times its usual work for longer than a slice lasts in an overload.
+//! The matchers of ended live windows, for the live windows that follow. One that starts from saved models must choose
+//! and prove its engines again, which costs several times its usual work for longer than a live window lasts in an
+//! overload.
 
 use std::sync::Arc;
 

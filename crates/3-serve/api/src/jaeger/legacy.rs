@@ -87,8 +87,8 @@ async fn dependencies(State(sources): Shared, Query(parameters): Query<Parameter
 
 /// With why some calls may be missing.
 async fn edges(sources: &Sources, parameters: Parameters) -> Result<(Vec<Value>, Vec<String>), Problem> {
-    let pulse = sources.pulse().await?;
-    let now_ns = pulse.now_ns;
+    let status_snapshot = sources.status_snapshot().await?;
+    let now_ns = status_snapshot.now_ns;
     let until_ns = parameters.get::<Moment>(&["endts"])?.map_or(now_ns, |end| end.unix_ns(now_ns));
     let lookback_ns = parameters.get(&["lookback"])?.unwrap_or(USUAL_LOOKBACK_MS).saturating_mul(MILLISECOND_NS);
     let query = RollupQuery {
@@ -104,7 +104,7 @@ async fn edges(sources: &Sources, parameters: Parameters) -> Result<(Vec<Value>,
         Some(json!({ "parent": caller, "child": callee?, "callCount": load.count }))
     });
     let period = Period::around(query.from_ns, until_ns);
-    let mut partial_because = pulse.coverage(period, Some(&rollup), &Unread::default()).partial_because;
+    let mut partial_because = status_snapshot.coverage(period, Some(&rollup), &Unread::default()).partial_because;
     partial_because.extend(sources.removals(now_ns).of_rollups(period));
     Ok((edges.collect(), partial_because))
 }

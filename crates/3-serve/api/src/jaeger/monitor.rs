@@ -63,11 +63,11 @@ async fn family(sources: &Sources, figure: Figure, parameters: &Parameters) -> R
         (Figure::Calls, _) => ("call_rate", "Spans a second", 0.0),
         (Figure::Errors, _) => ("error_rate", "The share of spans that failed", 0.0),
     };
-    let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
+    let (status_snapshot, stored) = tokio::try_join!(sources.status_snapshot(), sources.stored())?;
     let lookback_ms: i64 = parameters.get(&["lookback"])?.unwrap_or(USUAL_LOOKBACK_MS);
     let lookback = Length(lookback_ms.saturating_mul(MILLISECOND_NS));
-    let asked = Period::asked(None, parameters.get(&["endts"])?, lookback, pulse.now_ns)?;
-    let observed = stored.map(|stored| pulse.observed(stored));
+    let asked = Period::asked(None, parameters.get(&["endts"])?, lookback, status_snapshot.now_ns)?;
+    let observed = stored.map(|stored| status_snapshot.observed(stored));
     let watched = observed.and_then(|observed| observed.overlap(asked));
     let period = watched.unwrap_or(asked).widened(OPERATION_GRAIN_NS);
     let least_ms = (period.length_ms() - 1) / ROLLUP_OPERATION_STEPS_MAX as i64 + 1;
@@ -105,7 +105,7 @@ async fn family(sources: &Sources, figure: Figure, parameters: &Parameters) -> R
     });
     let name = format!("service_{}{name}", if is_by_operation { "operation_" } else { "" });
     let family = json!({ "name": name, "type": "GAUGE", "help": help, "metrics": Value::from_iter(metrics) });
-    let mut partial_because = pulse.coverage(asked, Some(&rollup), &Unread::default()).partial_because;
-    partial_because.extend(sources.removals(pulse.now_ns).of_rollups(asked));
+    let mut partial_because = status_snapshot.coverage(asked, Some(&rollup), &Unread::default()).partial_because;
+    partial_because.extend(sources.removals(status_snapshot.now_ns).of_rollups(asked));
     Ok(declaring(&partial_because, Json(family).into_response()))
 }

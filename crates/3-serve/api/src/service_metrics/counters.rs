@@ -210,16 +210,16 @@ mod tests {
         };
         let counters = Counters { operations: series(), edges: series(), ..Counters::default() };
         let mut state = reqpath_catalog::State::default();
-        state.oversight.counted.counters = counters.encode().into();
+        state.alerting.counted.counters = counters.encode().into();
         let samples = |counted: &Counted| {
             let page = super::super::exposition::write(&Counters::of(counted).unwrap(), None, 0);
             let samples = page.lines().filter_map(|line| line.rsplit_once("} "));
             samples.map(|(name, value)| (name.to_owned(), value == "0")).unzip::<_, _, Vec<_>, Vec<_>>()
         };
-        let (names, are_zero) = samples(&state.oversight.counted);
+        let (names, are_zero) = samples(&state.alerting.counted);
         assert!(!are_zero.contains(&true));
         state.begin_restore(1, Vec::new());
-        assert_eq!(samples(&state.oversight.counted), (names, vec![true; are_zero.len()]));
+        assert_eq!(samples(&state.alerting.counted), (names, vec![true; are_zero.len()]));
     }
 
     #[test]
@@ -232,16 +232,12 @@ mod tests {
             ..Ledger::default()
         };
         let mut state = reqpath_catalog::State::default();
-        state.oversight.counted.counters = Counters { ledger: ledger(20, 2), ..Counters::default() }.encode().into();
+        state.alerting.counted.counters = Counters { ledger: ledger(20, 2), ..Counters::default() }.encode().into();
         let shown = |counted: &Counted, now| since(now, &Counters::of(counted).unwrap().inherited_ledger);
-        assert_eq!(shown(&state.oversight.counted, ledger(30, 2)), ledger(30, 2));
+        assert_eq!(shown(&state.alerting.counted, ledger(30, 2)), ledger(30, 2));
         state.begin_restore(1, Vec::new());
-        assert_eq!(
-            shown(&state.oversight.counted, ledger(20, 2)),
-            ledger(0, 0),
-            "the backup's spans are counted again"
-        );
-        let counters = Counters { ledger: ledger(25, 3), ..Counters::of(&state.oversight.counted).unwrap() };
+        assert_eq!(shown(&state.alerting.counted, ledger(20, 2)), ledger(0, 0), "the backup's spans are counted again");
+        let counters = Counters { ledger: ledger(25, 3), ..Counters::of(&state.alerting.counted).unwrap() };
         assert_eq!(
             shown(&Counted { counters: counters.encode().into(), ..Counted::default() }, ledger(27, 3)),
             ledger(7, 1)

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_catalog::{Catalog, Command, Counted, OversightCommand};
+use reqpath_catalog::{AlertingCommand, Catalog, Command, Counted};
 use reqpath_records::SECOND_NS;
 use reqpath_store::{Committed, RollupQuery};
 use tokio::time::{Instant, sleep};
@@ -40,7 +40,7 @@ pub(crate) async fn keep_counting(sources: Arc<Sources>, catalog: Catalog) -> In
 
 /// Gives the bytes that it wrote.
 async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) -> Result<usize, Problem> {
-    let (before, end) = catalog.read(|state| (state.oversight.counted.clone(), state.segments.next_sequence()));
+    let (before, end) = catalog.read(|state| (state.alerting.counted.clone(), state.segments.next_sequence()));
     if before.next_sequence == Some(end) {
         return Ok(0);
     }
@@ -70,9 +70,9 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
         counters.owed.splice(..0, unread);
     }
     counters.missed = missed(listeners);
-    sources.pulse().await?.ledger.iter().for_each(|ledger| counters.ledger.clone_from(ledger));
+    sources.status_snapshot().await?.ledger.iter().for_each(|ledger| counters.ledger.clone_from(ledger));
     let counted = Counted { next_sequence: Some(next), counters: counters.encode().into(), is_inherited: false };
-    let (bytes, command) = (counted.counters.len(), OversightCommand::Count { after: before.next_sequence, counted });
-    catalog.propose(Command::Oversight(command)).await.map_err(Problem::unavailable)?;
+    let (bytes, command) = (counted.counters.len(), AlertingCommand::Count { after: before.next_sequence, counted });
+    catalog.propose(Command::Alerting(command)).await.map_err(Problem::unavailable)?;
     Ok(bytes)
 }

@@ -45,7 +45,7 @@ async fn scrape(State(sources): Shared, headers: HeaderMap) -> Result<Response, 
 }
 
 fn page(catalog: &Catalog, exemplars: Option<&Exemplars>) -> Result<String, Problem> {
-    let (counted, end) = catalog.read(|state| (state.oversight.counted.clone(), state.segments.next_sequence()));
+    let (counted, end) = catalog.read(|state| (state.alerting.counted.clone(), state.segments.next_sequence()));
     let counters = Counters::of(&counted)?;
     let owed: u64 = counters.owed.iter().map(|commits| commits.end - commits.start).sum();
     let uncounted = owed + end.saturating_sub(counted.next_sequence.unwrap_or(end));
@@ -54,7 +54,7 @@ fn page(catalog: &Catalog, exemplars: Option<&Exemplars>) -> Result<String, Prob
 
 /// What the ledger held at the backup that the cluster was restored from. It is empty if there was none.
 pub(crate) fn inherited_ledger(catalog: &Catalog) -> Result<Ledger, Problem> {
-    Ok(Counters::of(&catalog.read(|state| state.oversight.counted.clone()))?.inherited_ledger)
+    Ok(Counters::of(&catalog.read(|state| state.alerting.counted.clone()))?.inherited_ledger)
 }
 
 /// The page for a simulation, which has no HTTP.

@@ -65,14 +65,15 @@ async fn answer(
     steps: impl FnOnce(Period) -> Steps,
     show: impl FnOnce(&Metric, Steps, &[Series]) -> Vec<Value>,
 ) -> Answer {
-    let (query, pulse, unread) = (parse_query(&asked.q, keys)?.query, sources.pulse().await?, Unread::default());
+    let (query, status_snapshot, unread) =
+        (parse_query(&asked.q, keys)?.query, sources.status_snapshot().await?, Unread::default());
     let metric = query.metric.as_ref().ok_or_else(|| Problem::invalid("this needs a function such as `| rate()`"))?;
-    let period = asked.period(&pulse)?;
+    let period = asked.period(&status_snapshot)?;
     let steps = steps(period);
     let measured = sources.measure(&query, steps, SERIES_MAX, &unread).await?;
     // A plot that lacks stored traces would show a fall in traffic, and Grafana may not pass a warning on.
     unread.refuse()?;
-    let mut notes = sources.coverage_of(&query.spans, period, &pulse, &unread).partial_because;
+    let mut notes = sources.coverage_of(&query.spans, period, &status_snapshot, &unread).partial_because;
     notes
         .extend((measured.left_out > 0).then(|| format!("{} series with fewer spans are left out", measured.left_out)));
     let (status, metrics) = (if notes.is_empty() { "COMPLETE" } else { "PARTIAL" }, jobs(&notes));

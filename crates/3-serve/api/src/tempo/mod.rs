@@ -16,8 +16,8 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::problem::Problem;
-use crate::pulse::Pulse;
 use crate::sources::Sources;
+use crate::status_snapshot::StatusSnapshot;
 use crate::v1::USUAL_PERIOD;
 use crate::{Moment, Period};
 
@@ -73,9 +73,9 @@ struct Parameters {
 
 impl Parameters {
     /// A time of zero is none.
-    fn period(&self, pulse: &Pulse) -> Result<Period, Problem> {
+    fn period(&self, status_snapshot: &StatusSnapshot) -> Result<Period, Problem> {
         let [start, end] = [self.start, self.end].map(|time| time.filter(|&time| time != Moment::UnixNs(0)));
-        Period::asked(start.or(self.since), end, USUAL_PERIOD, pulse.now_ns)
+        Period::asked(start.or(self.since), end, USUAL_PERIOD, status_snapshot.now_ns)
     }
 
     /// So is a limit of zero.

@@ -28,11 +28,12 @@ pub(super) async fn search(State(sources): Shared, keys: HashKeys, Query(asked):
             Problem::invalid("`tags`, `minDuration` and `maxDuration` are not supported; give TraceQL in `q`").into()
         );
     }
-    let (query, pulse, unread) = (parse_query(&asked.q, &keys)?.query, sources.pulse().await?, Unread::default());
+    let (query, status_snapshot, unread) =
+        (parse_query(&asked.q, &keys)?.query, sources.status_snapshot().await?, Unread::default());
     if query.metric.is_some() {
         return Err(Problem::invalid("a metric is asked for at /api/metrics/query_range").into());
     }
-    let (period, fields) = (asked.period(&pulse)?, query.spans.shown_fields());
+    let (period, fields) = (asked.period(&status_snapshot)?, query.spans.shown_fields());
     let spans_shown = asked.spss.map_or(USUAL_SPANS, |spans| if spans == 0 { SPANS_MAX } else { spans.min(SPANS_MAX) });
     let show = |tree: &Tree, sets: Vec<Spanset>| {
         let set = |set: &Spanset| {
@@ -49,7 +50,7 @@ pub(super) async fn search(State(sources): Shared, keys: HashKeys, Query(asked):
     if traces.is_empty() {
         unread.refuse()?;
     }
-    let partial_because = sources.coverage_of(&query.spans, period, &pulse, &unread).partial_because;
+    let partial_because = sources.coverage_of(&query.spans, period, &status_snapshot, &unread).partial_because;
     Ok(declaring(&partial_because, Json(json!({ "traces": traces, "metrics": jobs(&partial_because) }))))
 }
 

@@ -15,7 +15,7 @@ const SCOPES: [(Scope, &str); 3] =
     [(Scope::Resource, "resource"), (Scope::Span, "span"), (Scope::Intrinsic, "intrinsic")];
 
 pub(super) async fn tags(State(sources): Shared, Query(asked): Query<Parameters>) -> Answer<Json<Value>> {
-    let fields = sources.fields(asked.period(&sources.pulse().await?)?).await?;
+    let fields = sources.fields(asked.period(&sources.status_snapshot().await?)?).await?;
     let is_wanted = |name: &str| asked.scope.as_deref().is_none_or(|wanted| wanted == name || wanted == "all");
     let scopes = SCOPES.into_iter().filter(|(_, name)| is_wanted(name)).map(|(scope, name)| {
         let tags = fields.iter().filter(|field| field.scope() == scope).map(Field::key);
@@ -35,7 +35,7 @@ pub(super) async fn values(
     let Some(field) = Field::named(&tag.replace('"', "")) else { return Ok(Json(json!({ "tagValues": [] }))) };
     // The editor sends what has been typed so far, which need not parse.
     let among = parse_query(&asked.q, &keys).ok().and_then(|parsed| other_conditions(&parsed.query.spans, &field));
-    let values = sources.values(field, among, asked.period(&sources.pulse().await?)?).await?;
+    let values = sources.values(field, among, asked.period(&sources.status_snapshot().await?)?).await?;
     let values = values.iter().filter_map(|it| Some(json!({ "type": it.kind()?.word(), "value": it.to_string() })));
     Ok(Json(json!({ "tagValues": Vec::from_iter(values.take(asked.limit(usize::MAX, usize::MAX))) })))
 }

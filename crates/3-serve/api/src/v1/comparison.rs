@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::inquest::Inquest;
+use super::evidence_loader::EvidenceLoader;
 use super::tally::Traffic;
 use super::{Place, wording};
 
@@ -113,7 +113,7 @@ pub(super) fn failure_groups(
     blames: &[Vec<Part>],
     before: Option<&Tally>,
     chart: &Rollup,
-    inquest: &Inquest,
+    evidence_loader: &EvidenceLoader,
 ) -> Vec<FailureGroup> {
     let weight: f64 = now.requests.failures.iter().map(|accusation| accusation.weight).sum();
     let (earlier, charted) = (before.map(|before| (by_key(&before.requests), before.seconds)), by_key(chart));
@@ -152,7 +152,7 @@ pub(super) fn failure_groups(
         }
         let steps = charted.get(&key).into_iter().flat_map(|charted| &charted.steps);
         for (step, (sum, more)) in (0..).zip(group.steps.iter_mut().zip(steps)) {
-            *sum += more * part.steps[inquest.step_at((chart.from_ns + step * chart.step_ns) / MILLISECOND_NS)];
+            *sum += more * part.steps[evidence_loader.step_at((chart.from_ns + step * chart.step_ns) / MILLISECOND_NS)];
         }
     }
     let mut groups: Vec<_> = groups.into_values().collect();

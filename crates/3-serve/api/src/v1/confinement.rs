@@ -6,7 +6,7 @@ use reqpath_blame::{Party, Verdict};
 use reqpath_records::{Labels, MILLISECOND_NS, Name};
 use reqpath_store::{About, MemberStep, Requests, Rollup, RollupQuery};
 
-use super::inquest::{Inquest, Scope};
+use super::evidence_loader::{EvidenceLoader, Scope};
 use super::tally::whole;
 use super::{Finding, Mood, Release};
 use crate::Period;
@@ -163,14 +163,14 @@ async fn instances(sources: &Sources, query: RollupQuery, unread: &Unread) -> Re
 /// A new version may ask more of its callee.
 async fn callers_release(
     sources: &Sources,
-    inquest: &Inquest,
+    evidence_loader: &EvidenceLoader,
     callee: Name,
     onset: Period,
     scope: &Scope,
 ) -> Result<Option<String>, Problem> {
     let period = Period { since_ms: onset.since_ms - CALLERS_EARLIER_MS, ..onset };
     let mut releases = sources.releases_through(None, &scope.labels, period, &scope.unread).await?.releases.into_iter();
-    Ok(releases.rfind(|it| inquest.fleet.calls(&it.service, Party::Service(callee))).as_ref().map(
+    Ok(releases.rfind(|it| evidence_loader.fleet.calls(&it.service, Party::Service(callee))).as_ref().map(
         |release @ Release { service, version, previous, .. }| {
             let verb = release.verb();
             format!("It began soon after its caller {service} {verb} in version {version}, which followed {previous}.")
@@ -185,7 +185,7 @@ impl Finding {
         &mut self,
         sources: &Sources,
         verdict: &Verdict,
-        inquest: &Inquest,
+        evidence_loader: &EvidenceLoader,
         watched: Period,
         scope @ Scope { labels, unread, .. }: &Scope,
     ) -> Result<(), Problem> {
@@ -193,7 +193,7 @@ impl Finding {
         let (party, hot) = match &verdict.headline {
             // What has come back often enough is no worse than before, and may be confined all the same.
             Some(harm) if harm.hot().is_empty() => (Some(harm.culprit.party), vec![watched]),
-            Some(harm) => (Some(harm.culprit.party), Vec::from_iter(inquest.each_of(harm.hot()))),
+            Some(harm) => (Some(harm.culprit.party), Vec::from_iter(evidence_loader.each_of(harm.hot()))),
             None if self.mood == Mood::Unknown => {
                 (failing.map(|it| it.culprit.party).or(verdict.slight), vec![watched])
             }
@@ -252,7 +252,7 @@ impl Finding {
             format!("It began soon after {service} version {version} {}, which followed {previous}.", release.verb())
         });
         let callers = match release.is_none() && split.is_none() {
-            true => callers_release(sources, inquest, service, onset, scope).await?,
+            true => callers_release(sources, evidence_loader, service, onset, scope).await?,
             false => None,
         };
         let sentences = [self.detail.clone()]

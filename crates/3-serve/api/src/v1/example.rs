@@ -7,7 +7,7 @@ use reqpath_records::{Trace, TraceId};
 use reqpath_store::{Filter, Search, critical_path_ns};
 
 use super::corroboration::Samples;
-use super::inquest::{Inquest, Scope};
+use super::evidence_loader::{EvidenceLoader, Scope};
 use super::related::Related;
 use crate::Period;
 use crate::problem::Problem;
@@ -22,7 +22,7 @@ pub(super) async fn corroborate(
     sources: &Sources,
     scope: &Scope,
     period: Period,
-    inquest: &Inquest,
+    evidence_loader: &EvidenceLoader,
     expenses: &[Expense],
     Harm { symptom, culprit, .. }: &mut Harm,
 ) -> Result<Option<TraceId>, Problem> {
@@ -33,7 +33,8 @@ pub(super) async fn corroborate(
     let largest =
         slowed.filter(|(_, it)| it.culprit.party == culprit.party).max_by(|a, b| a.0.added_ns.total_cmp(&b.0.added_ns));
     let Some((expense, slowdown @ &Slowdown { usual_ns, rise_ns, .. })) = largest else { return Ok(None) };
-    for step in inquest.each_of(slowdown.hot()).rev().filter_map(|step| step.overlap(period)).take(STEPS_TRIED) {
+    for step in evidence_loader.each_of(slowdown.hot()).rev().filter_map(|step| step.overlap(period)).take(STEPS_TRIED)
+    {
         let filter = Filter {
             from_ns: Some(step.since_ns()),
             until_ns: Some(step.until_ns()),
@@ -65,7 +66,7 @@ pub(super) async fn corroborate(
                 quick = sources.traces.sample(filter, 2 * CANDIDATES, &scope.unread).await.unwrap_or_default();
                 quick.retain(|trace| (spent_ns(trace, expense) as f64) < slowdown.span_ns + 0.5 * rise_ns);
             }
-            let doubt = Samples { expense, slow, quick }.doubt(&slowdown.culprit, rise_ns, &inquest.fleet);
+            let doubt = Samples { expense, slow, quick }.doubt(&slowdown.culprit, rise_ns, &evidence_loader.fleet);
             doubt.into_iter().for_each(|doubt| culprit.doubt(doubt));
             return Ok(Some(id));
         }

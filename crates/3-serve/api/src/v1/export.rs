@@ -43,7 +43,7 @@ pub(super) async fn export(
         return Err(Problem::invalid("an export takes no `related`, `side` or `through`"));
     }
     // An export asks often, and with fixed times it need not wait for the cluster's status.
-    let now_ns = if selection.is_relative() { sources.pulse().await?.now_ns } else { 0 };
+    let now_ns = if selection.is_relative() { sources.status_snapshot().await?.now_ns } else { 0 };
     let query = ExportQuery {
         filter: selection.filter(now_ns, &keys)?,
         after: selection.cursor()?.unwrap_or_default(),

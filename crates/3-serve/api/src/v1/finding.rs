@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::comparison::Totals;
-use super::inquest::Inquest;
+use super::evidence_loader::EvidenceLoader;
 use super::{FailureGroup, Place, Slowdown, wording};
 use crate::Period;
 use crate::text::{count, counted, duration, percent, rate};
@@ -90,7 +90,7 @@ pub(crate) struct Suspect {
 #[derive(Clone)]
 pub(super) struct Grounds<'a> {
     pub verdict: &'a Verdict,
-    pub inquest: &'a Inquest,
+    pub evidence_loader: &'a EvidenceLoader,
     pub period: Period,
     pub now: &'a Totals,
     pub before: Option<&'a Totals>,
@@ -199,13 +199,13 @@ impl Grounds<'_> {
             finding: self.accuse(harm),
             is_clear: culprit.is_clear(),
             is_felt: harm.symptom != Symptom::FailedCalls,
-            last_hot: self.inquest.last_of(harm.hot()),
+            last_hot: self.evidence_loader.last_of(harm.hot()),
             last_calm: self
-                .inquest
+                .evidence_loader
                 .last_of(harm.calm())
-                .filter(|_| (harm.calm() & self.inquest.fleet.timeline.distant).is_empty()),
-            first_hot: self.inquest.each_of(harm.hot()).next(),
-            harmed: self.inquest.fleet.harmed_by(harm),
+                .filter(|_| (harm.calm() & self.evidence_loader.fleet.timeline.distant).is_empty()),
+            first_hot: self.evidence_loader.each_of(harm.hot()).next(),
+            harmed: self.evidence_loader.fleet.harmed_by(harm),
             harm: harm.clone(),
         };
         self.harms().map(suspect).collect()
@@ -357,9 +357,9 @@ impl Grounds<'_> {
 
     /// A pause is no end, as between the crashes of a loop, and nor is a fall from a peak. It takes requests to show either.
     fn easing(&self, hot: Steps) -> Option<String> {
-        let Evidence { timeline, requests, .. } = self.inquest.case().requests;
-        let since_ms =
-            Some(self.period.until_ms - self.inquest.last_of(hot)?.until_ms).filter(|&ms| ms >= QUIET_MS_MIN)?;
+        let Evidence { timeline, requests, .. } = self.evidence_loader.case().requests;
+        let since_ms = Some(self.period.until_ms - self.evidence_loader.last_of(hot)?.until_ms)
+            .filter(|&ms| ms >= QUIET_MS_MIN)?;
         let rate = |steps: Steps| steps.sum(requests) / timeline.length(steps);
         let (time, later) = (duration(since_ms * MILLISECOND_NS), timeline.period.after(hot.last()?));
         let state = if hot.has_gaps() { "comes and goes, and has" } else { "has" };
@@ -389,7 +389,7 @@ impl Grounds<'_> {
             () if self.silenced_share > SILENCED_SHARE_MAX => "an agent was silent",
             () if self.is_unread || self.is_expired => "some traces are out of reach",
             () if let Some(why) = &self.blind_spot => why,
-            () if self.inquest.lacks_open_requests => "open requests are out of reach",
+            () if self.evidence_loader.lacks_open_requests => "open requests are out of reach",
             () => return None,
         })
     }

@@ -14,9 +14,9 @@ use super::tally::whole;
 use super::{Label, Order, Selection};
 use crate::Period;
 use crate::problem::Problem;
-use crate::pulse::Pulse;
 use crate::reads::Unread;
 use crate::sources::Sources;
+use crate::status_snapshot::StatusSnapshot;
 
 const PAGES_MAX: usize = 64;
 const SPANS_MAX: u64 = 1_000_000;
@@ -116,7 +116,7 @@ impl Sources {
         selection: &Selection,
         search: Search,
         period: Period,
-        pulse: &Pulse,
+        status_snapshot: &StatusSnapshot,
         unread: &Unread,
     ) -> Result<(SearchAnswer, Vec<Option<i64>>), Problem> {
         let mut focus = Focus { selection, labels: Label::pairs(&selection.label), directory: Directory::default() };
@@ -126,7 +126,7 @@ impl Sources {
         }
         let filter = focus.candidates(search.filter);
         let related = match (selection.side, &selection.caller) {
-            (Some(Side::Called), None) => Related::of(self, &filter, period, pulse, unread).await?,
+            (Some(Side::Called), None) => Related::of(self, &filter, period, status_snapshot, unread).await?,
             _ => Related::default(),
         };
         let (found, next) = focus.search(self, &related, Search { filter, ..search }, unread).await?;

@@ -102,8 +102,8 @@ pub(super) async fn labels(State(sources): Shared, Query(query): Query<GroupsQue
 
 impl Sources {
     pub(crate) async fn groups(&self, query: &GroupsQuery) -> Result<Groups, Problem> {
-        let (pulse, stored) = tokio::try_join!(self.pulse(), self.stored())?;
-        let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
+        let (status_snapshot, stored) = tokio::try_join!(self.status_snapshot(), self.stored())?;
+        let asked = Period::asked(query.since, query.until, USUAL_PERIOD, status_snapshot.now_ns)?;
         let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(OPERATION_GRAIN_NS);
         let (service, labels, unread) = (query.service.clone(), Label::pairs(&query.label), Unread::default());
         let members = async |period, step_ns| {
@@ -129,8 +129,8 @@ impl Sources {
         let seconds = if is_overrun { period.length_ms() as f64 / 1e3 } else { seconds_covered(&rollup, stored) };
         let mut groups = grouped(&rollup, &query.by, seconds);
         let groups_left_out = groups.drain(GROUPS_MAX.min(groups.len())..).len();
-        let mut coverage = pulse.coverage(asked, None, &unread);
-        coverage.partial_because.extend(self.removals(pulse.now_ns).of_rollups(asked));
+        let mut coverage = status_snapshot.coverage(asked, None, &unread);
+        coverage.partial_because.extend(self.removals(status_snapshot.now_ns).of_rollups(asked));
         Ok(Groups { period, chart, step_ms, groups, groups_left_out, keys: keys(&rollup), coverage })
     }
 }

@@ -145,7 +145,7 @@ pub struct Clock {
     responses((status = OK, body = Vec<Clock>), (status = "default", body = Problem)))]
 pub(super) async fn clocks(State(sources): Shared, _: Query<Nothing>) -> Answer<Vec<Clock>> {
     let mut reports = in_time(sources.health()?.clocks()).await?;
-    if reports.is_empty() && sources.pulse().await?.has_only_absent_agents {
+    if reports.is_empty() && sources.status_snapshot().await?.has_only_absent_agents {
         return Err(Problem::unavailable(
             "the hosts' clocks are unknown, since no agent has reported since the nodes started",
         ));

@@ -6,9 +6,9 @@ use reqpath_store::{Filter, KeyQuery, Partial};
 use super::tally::whole;
 use super::{Absence, AbsenceCause, Selection};
 use crate::problem::Problem;
-use crate::pulse::Pulse;
 use crate::reads::Unread;
 use crate::sources::Sources;
+use crate::status_snapshot::StatusSnapshot;
 use crate::text::counted;
 use crate::{HashKeys, Period, pasted};
 
@@ -79,7 +79,7 @@ impl Sources {
         }
         let (text, unread) = (id.to_string(), Unread::default());
         let why = if keys.is_empty() {
-            let now_ns = self.pulse().await?.now_ns;
+            let now_ns = self.status_snapshot().await?.now_ns;
             Absence::of(&text, None, self.removals(now_ns).all_kept_since_ns(), now_ns)
         } else {
             let query =
@@ -92,9 +92,10 @@ impl Sources {
                 return Ok(trace);
             }
             unread.refuse()?;
-            let (pulse, stored) = tokio::try_join!(self.pulse(), self.stored())?;
-            let since_ns = stored.map_or(pulse.now_ns, Period::since_ns).min(pulse.now_ns - 1);
-            self.denial(&text, None, Period::around(since_ns, pulse.now_ns), keys, &pulse, &unread).await?
+            let (status_snapshot, stored) = tokio::try_join!(self.status_snapshot(), self.stored())?;
+            let since_ns = stored.map_or(status_snapshot.now_ns, Period::since_ns).min(status_snapshot.now_ns - 1);
+            self.denial(&text, None, Period::around(since_ns, status_snapshot.now_ns), keys, &status_snapshot, &unread)
+                .await?
         };
         Err(Problem::not_found(format!("no trace {id} is stored. {}", why.explanation)))
     }
@@ -106,7 +107,7 @@ impl Sources {
         filter: &Filter,
         period: Period,
         keys: &HashKeys,
-        pulse: &Pulse,
+        status_snapshot: &StatusSnapshot,
         unread: &Unread,
     ) -> Result<Absence, Problem> {
         let (id, from_ns) =
@@ -115,7 +116,7 @@ impl Sources {
         if is_narrowed && self.has_any(&filter.keys, unread).await? {
             return Ok(Absence::filtered_out());
         }
-        Ok(self.denial(id, from_ns, period, keys, pulse, unread).await?.with_hint(id))
+        Ok(self.denial(id, from_ns, period, keys, status_snapshot, unread).await?.with_hint(id))
     }
 
     /// An id is denied only if every request that can have had it is stored, with its ids under one of these keys.
@@ -125,22 +126,22 @@ impl Sources {
         asked_from_ns: Option<i64>,
         period: Period,
         keys: &HashKeys,
-        pulse: &Pulse,
+        status_snapshot: &StatusSnapshot,
         unread: &Unread,
     ) -> Result<Absence, Problem> {
-        let kept_since_ns = self.removals(pulse.now_ns).all_kept_since_ns();
-        let absence = Absence::of(id, asked_from_ns, kept_since_ns, pulse.now_ns);
+        let kept_since_ns = self.removals(status_snapshot.now_ns).all_kept_since_ns();
+        let absence = Absence::of(id, asked_from_ns, kept_since_ns, status_snapshot.now_ns);
         if absence.cause == AbsenceCause::Expired && unread.cause().is_none() {
             return Ok(absence);
         }
-        let period = Absence::possible(id, period, pulse.now_ns);
+        let period = Absence::possible(id, period, status_snapshot.now_ns);
         let kept = Period { since_ms: kept_since_ns.map_or(0, |ns| ns / MILLISECOND_NS), ..period }.overlap(period);
         let unkeyed = match kept.filter(|kept| kept.length_ms() > 0) {
             Some(kept) => self.traces_under_no_own_key(kept, keys, unread).await?,
             None => None,
         };
-        let mut causes = pulse.coverage(period, None, unread).partial_because;
-        causes.extend(unkeyed.into_iter().chain(pulse.unfinished(period)));
+        let mut causes = status_snapshot.coverage(period, None, unread).partial_because;
+        causes.extend(unkeyed.into_iter().chain(status_snapshot.unfinished(period)));
         Ok(if causes.is_empty() { absence } else { Absence::out_of_reach(&causes) })
     }
 

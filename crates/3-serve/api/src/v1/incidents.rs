@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_catalog::{EndReason, Incident, Oversight};
+use reqpath_catalog::{Alerting, EndReason, Incident};
 use reqpath_records::{MILLISECOND_NS, TraceId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -94,7 +94,7 @@ pub(super) async fn incidents(State(sources): Shared, Query(query): Query<Incide
         incident.end.is_none_or(|end| end.until_ms >= since_ms)
             && query.service.as_ref().is_none_or(|service| *service == incident.charge.service)
     };
-    let list = |Oversight { incidents, notify, .. }: &Oversight| {
+    let list = |Alerting { incidents, notify, .. }: &Alerting| {
         let view = |incident: &Incident| {
             let untold =
                 notify.receivers.iter().filter(|(number, _)| incident.told.get(number) != Some(&incident.stage()));
@@ -107,5 +107,5 @@ pub(super) async fn incidents(State(sources): Shared, Query(query): Query<Incide
         Incidents { incidents: incidents.iter().rev().filter(is_wanted).map(view).collect(), receivers }
     };
     let catalog = sources.fresh_catalog().await?;
-    Ok(Json(catalog.map_or_else(|| list(&Oversight::default()), |it| it.read(|state| list(&state.oversight)))))
+    Ok(Json(catalog.map_or_else(|| list(&Alerting::default()), |it| it.read(|state| list(&state.alerting)))))
 }

@@ -11,7 +11,7 @@ use reqpath_store::{Entry, OPERATION_GRAIN_NS, Rollup};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::inquest::{Inquest, Scope};
+use super::evidence_loader::{EvidenceLoader, Scope};
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use super::{Coverage, Label};
 use crate::problem::{Answer, Problem, Query};
@@ -104,24 +104,24 @@ pub struct QueueEnd {
 #[utoipa::path(get, path = "/api/v1/map", params(MapQuery),
     responses((status = OK, body = ServiceMap), (status = "default", body = Problem)))]
 pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -> Answer<ServiceMap> {
-    let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
-    let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
+    let (status_snapshot, stored) = tokio::try_join!(sources.status_snapshot(), sources.stored())?;
+    let asked = Period::asked(query.since, query.until, USUAL_PERIOD, status_snapshot.now_ns)?;
     let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(OPERATION_GRAIN_NS);
     let mut scope = Scope::default();
-    let inquest = Inquest::hold(&sources, &mut scope, period, stored, &pulse).await?;
+    let evidence_loader = EvidenceLoader::hold(&sources, &mut scope, period, stored, &status_snapshot).await?;
     scope.labels = Label::pairs(&query.label);
     let rollup = scope.rollup(&sources, whole(period, true)).await?;
     let roots = scope.rollup(&sources, whole(period, false)).await?;
     let seconds = seconds_covered(&rollup, stored);
-    let services = services(&rollup, &inquest, &monitored(&sources, &rollup, period), seconds);
-    let edges = rollup.calls.by(|call| (call.service, inquest.fleet.party(call)));
+    let services = services(&rollup, &evidence_loader, &monitored(&sources, &rollup, period), seconds);
+    let edges = rollup.calls.by(|call| (call.service, evidence_loader.fleet.party(call)));
     let edges = edges.into_iter().map(|((caller, callee), load)| MapEdge {
         caller: caller.to_string(),
         callee: (!matches!(callee, Party::CalleeOf(_))).then(|| callee.to_string()),
         traffic: Traffic::of(load, seconds),
     });
-    let mut coverage = pulse.coverage(asked, Some(&rollup), &scope.unread);
-    coverage.partial_because.extend(sources.removals(pulse.now_ns).of_rollups(asked));
+    let mut coverage = status_snapshot.coverage(asked, Some(&rollup), &scope.unread);
+    coverage.partial_because.extend(sources.removals(status_snapshot.now_ns).of_rollups(asked));
     Ok(Json(ServiceMap {
         period,
         services,
@@ -158,9 +158,14 @@ fn monitored(sources: &Sources, rollup: &Rollup, period: Period) -> BTreeSet<IpA
     addresses
 }
 
-fn services(rollup: &Rollup, inquest: &Inquest, monitored: &BTreeSet<IpAddr>, seconds: f64) -> Vec<MapService> {
+fn services(
+    rollup: &Rollup,
+    evidence_loader: &EvidenceLoader,
+    monitored: &BTreeSet<IpAddr>,
+    seconds: f64,
+) -> Vec<MapService> {
     let mut first_failures = BTreeMap::<Party, f64>::new();
-    for (accusation, parts) in rollup.failures.iter().zip(inquest.case().blame(&rollup.failures)) {
+    for (accusation, parts) in rollup.failures.iter().zip(evidence_loader.case().blame(&rollup.failures)) {
         for part in parts {
             let party = if let Party::CalleeOf(caller) = part.culprit.party {
                 Party::Service(caller)
@@ -171,13 +176,16 @@ fn services(rollup: &Rollup, inquest: &Inquest, monitored: &BTreeSet<IpAddr>, se
         }
     }
     let served = BTreeMap::from_iter(rollup.services.iter().map(|it| (Party::Service(it.service), it.load)));
-    let (called, callers) =
-        (rollup.calls.by(|call| inquest.fleet.party(call)), rollup.calls.by(|call| Party::Service(call.service)));
+    let (called, callers) = (
+        rollup.calls.by(|call| evidence_loader.fleet.party(call)),
+        rollup.calls.by(|call| Party::Service(call.service)),
+    );
     // A Kubernetes Service may stand for peers with no agent.
-    let observed =
-        rollup.calls.by(|call| (!matches!(call.beyond, Beyond::UnobservedAt(_))).then(|| inquest.fleet.party(call)));
+    let observed = rollup
+        .calls
+        .by(|call| (!matches!(call.beyond, Beyond::UnobservedAt(_))).then(|| evidence_loader.fleet.party(call)));
     let is_unconfirmed = |call: &Site| call.address().is_some() && topic(call.method, Exchange::Send).is_some();
-    let unconfirmed = rollup.calls.by(|call| is_unconfirmed(call).then(|| inquest.fleet.party(call)));
+    let unconfirmed = rollup.calls.by(|call| is_unconfirmed(call).then(|| evidence_loader.fleet.party(call)));
     let parties =
         BTreeSet::from_iter(served.keys().chain(called.keys()).chain(callers.keys()).chain(first_failures.keys()));
     let service = |party: &Party| {

@@ -8,6 +8,7 @@ mod compare;
 mod comparison;
 mod confinement;
 mod corroboration;
+mod evidence_loader;
 mod example;
 mod export;
 mod finding;
@@ -16,7 +17,6 @@ mod groups;
 mod health;
 mod ids;
 mod incidents;
-mod inquest;
 mod labels;
 mod logs;
 mod map;
@@ -75,8 +75,8 @@ pub(crate) use trace::family_of;
 pub use tree::{Link, QueueView, SpanView, TraceView};
 
 use crate::problem::{Nothing, Problem, Query};
-pub use crate::pulse::Coverage;
 use crate::sources::Sources;
+pub use crate::status_snapshot::Coverage;
 
 #[derive(OpenApi)]
 #[openapi(

@@ -10,16 +10,16 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::comparison::{Entry, FailureGroup, Slowdown, Tally, Totals, failure_groups, slowdowns};
+use super::evidence_loader::{EvidenceLoader, Scope};
 use super::example::corroborate;
 use super::finding::{Grounds, Suspect};
-use super::inquest::{Inquest, Scope};
 use super::recurrence::recurring;
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use super::{Coverage, Finding, Label, Mood, Place};
 use crate::problem::{Answer, Problem, Query};
-use crate::pulse::unreported_share;
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
+use crate::status_snapshot::unreported_share;
 use crate::{Moment, Period};
 
 const CHART_STEPS_MAX: i64 = 120;
@@ -126,13 +126,13 @@ pub(crate) struct Review {
     pub suspects: Vec<Suspect>,
     /// Whether enough is missing from the period to hide an incident.
     pub is_blind: bool,
-    pub inquest: Inquest,
+    pub evidence_loader: EvidenceLoader,
 }
 
 pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: Asker) -> Result<Review, Problem> {
     let usual_until_ms = if let Asker::Watch { usual_until_ms } = asker { usual_until_ms } else { None };
-    let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
-    let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
+    let (status_snapshot, stored) = tokio::try_join!(sources.status_snapshot(), sources.stored())?;
+    let asked = Period::asked(query.since, query.until, USUAL_PERIOD, status_snapshot.now_ns)?;
     let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(REQUEST_GRAIN_NS);
     let baseline_period = stored.and_then(|stored| baseline_of(period, usual_until_ms, stored));
     let charted =
@@ -143,8 +143,8 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
         Scope { entry_service, entry_method, labels: Label::pairs(&query.label), usual_until_ms, ..Scope::default() };
     scope.is_repeated = asker != Asker::Reader;
     // Requests that hang are in no trace, so the time since the newest one is judged too.
-    let watched = stored.and_then(|stored| pulse.observed(stored).overlap(asked)).unwrap_or(asked);
-    let inquest = Inquest::hold(sources, &mut scope, watched, stored, &pulse).await?;
+    let watched = stored.and_then(|stored| status_snapshot.observed(stored).overlap(asked)).unwrap_or(asked);
+    let evidence_loader = EvidenceLoader::hold(sources, &mut scope, watched, stored, &status_snapshot).await?;
     let tally = async |period| {
         let requests =
             scope.rollup(sources, RollupQuery { without_entries: scope.is_repeated, ..whole(period, false) }).await?;
@@ -156,19 +156,19 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
         scope.rollup(sources, RollupQuery { step_ns, without_entries: true, ..whole(charted, false) }),
     )?;
     let before = before.filter(|before| before.requests.steps[0].requests.count > 0);
-    let case = inquest.case();
+    let case = evidence_loader.case();
     let mut verdict = case.decide(&now.requests.failures, now.requests.steps[0].requests.count as f64);
-    verdict.unusual = verdict.unusual.or(recurring(sources, &scope, &inquest, watched, &verdict.stalls).await?);
+    verdict.unusual = verdict.unusual.or(recurring(sources, &scope, &evidence_loader, watched, &verdict.stalls).await?);
     let mut example = None;
     if let Some(harm) = &mut verdict.headline {
-        example = corroborate(sources, &scope, period, &inquest, &verdict.expenses, harm).await?;
+        example = corroborate(sources, &scope, period, &evidence_loader, &verdict.expenses, harm).await?;
     }
     // Each of the others may get an incident of its own.
     for harm in verdict.besides.iter_mut().filter(|it| asker != Asker::Reader && it.culprit.is_clear()) {
-        corroborate(sources, &scope, period, &inquest, &verdict.expenses, harm).await?;
+        corroborate(sources, &scope, period, &evidence_loader, &verdict.expenses, harm).await?;
     }
     // A long trouble fills the time just before the period, and is then held against an earlier one.
-    let used = verdict.headline.as_ref().and_then(|harm| inquest.last_run_of(harm.calm()));
+    let used = verdict.headline.as_ref().and_then(|harm| evidence_loader.last_run_of(harm.calm()));
     let used = used.and_then(|used| stored?.overlap(used));
     let (baseline_period, before) = match used.filter(|used| {
         baseline_period
@@ -185,13 +185,13 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
     let totals = now.totals();
     let baseline =
         baseline_period.zip(before.as_ref()).map(|(period, before)| Baseline { period, totals: before.totals() });
-    let mut failures = failure_groups(&now, &verdict.blames, before.as_ref(), &chart, &inquest);
+    let mut failures = failure_groups(&now, &verdict.blames, before.as_ref(), &chart, &evidence_loader);
     let mut slowdowns = slowdowns(&verdict.expenses, case.requests.timeline.period.sum(&case.requests.requests));
-    let removals = sources.removals(pulse.now_ns).of_rollups(asked);
+    let removals = sources.removals(status_snapshot.now_ns).of_rollups(asked);
     let counts = &now.requests.steps[0];
     let grounds = Grounds {
         verdict: &verdict,
-        inquest: &inquest,
+        evidence_loader: &evidence_loader,
         period: watched,
         now: &totals,
         before: baseline.as_ref().map(|baseline| &baseline.totals),
@@ -203,18 +203,20 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
         is_unread: scope.unread.cause().is_some(),
         further_sign: None,
         is_expired: removals.is_some(),
-        blind_spot: pulse.blind_spot(asked),
+        blind_spot: status_snapshot.blind_spot(asked),
     };
     let mut finding = grounds.finding();
     if finding.mood == Mood::Calm && asker == Asker::Reader {
-        let further_sign = match inquest.odd_instance(sources, &scope).await? {
-            None if !scope.is_narrowed() => inquest.stopped_consumer(sources, &scope, watched, stored, &pulse).await?,
+        let further_sign = match evidence_loader.odd_instance(sources, &scope).await? {
+            None if !scope.is_narrowed() => {
+                evidence_loader.stopped_consumer(sources, &scope, watched, stored, &status_snapshot).await?
+            }
             sign => sign,
         };
         finding = Grounds { further_sign, is_unread: scope.unread.cause().is_some(), ..grounds.clone() }.finding();
     }
     finding.example = example.or(finding.example);
-    finding.confine(sources, &verdict, &inquest, watched, &scope).await?;
+    finding.confine(sources, &verdict, &evidence_loader, watched, &scope).await?;
     let is_blind = grounds.missing().is_some();
     let mut suspects = if asker == Asker::Reader { Vec::new() } else { grounds.suspects() };
     suspects.iter_mut().take(1).for_each(|first| first.finding = finding.clone());
@@ -231,10 +233,10 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
         finding.headline = "No request enters there".into();
         finding.detail = format!("{hint} {}", finding.detail).trim().into();
     }
-    let settled_until_ms = pulse.settled_until_ms(totals.requests.p99_ns.unwrap_or(0));
+    let settled_until_ms = status_snapshot.settled_until_ms(totals.requests.p99_ns.unwrap_or(0));
     let [mut entries, mut loose] =
         [&now.requests.entries, &now.requests.loose].map(|roots| now.most_failed_first(roots));
-    let mut coverage = pulse.coverage(asked, Some(&now.requests), &scope.unread);
+    let mut coverage = status_snapshot.coverage(asked, Some(&now.requests), &scope.unread);
     coverage.partial_because.extend(removals);
     let step_ms = chart.step_ns / MILLISECOND_NS;
     let overview = Overview {
@@ -259,7 +261,7 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
         stored,
         coverage,
     };
-    Ok(Review { overview, suspects, is_blind, inquest })
+    Ok(Review { overview, suspects, is_blind, evidence_loader })
 }
 
 fn last_request_ms(chart: &Rollup) -> Option<i64> {

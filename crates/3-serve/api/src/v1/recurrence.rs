@@ -5,7 +5,7 @@ use reqpath_blame::{Stalls, Unusual};
 
 use reqpath_store::{Filter, Search};
 
-use super::inquest::{Inquest, Scope};
+use super::evidence_loader::{EvidenceLoader, Scope};
 use crate::Period;
 use crate::problem::Problem;
 use crate::sources::Sources;
@@ -18,25 +18,28 @@ const CANDIDATES_MAX: usize = 12;
 pub(super) async fn recurring(
     sources: &Sources,
     scope: &Scope,
-    inquest: &Inquest,
+    evidence_loader: &EvidenceLoader,
     period: Period,
     all: &[Stalls],
 ) -> Result<Option<Unusual>, Problem> {
     let mut candidates = Vec::from_iter(all);
     candidates.sort_by(|a, b| b.requests.total_cmp(&a.requests).then(b.from_ns.total_cmp(&a.from_ns)));
     candidates.truncate(CANDIDATES_MAX);
-    let found = try_join_all(candidates.iter().map(|stalls| recur(sources, scope, inquest, period, stalls))).await?;
+    let found =
+        try_join_all(candidates.iter().map(|stalls| recur(sources, scope, evidence_loader, period, stalls))).await?;
     Ok(found.into_iter().flatten().next())
 }
 
 async fn recur(
     sources: &Sources,
     scope: &Scope,
-    inquest: &Inquest,
+    evidence_loader: &EvidenceLoader,
     asked: Period,
     stalls: &Stalls,
 ) -> Result<Option<Unusual>, Problem> {
-    let (Some(first), Some(last)) = (inquest.each_of(stalls.steps).next(), inquest.last_of(stalls.steps)) else {
+    let (Some(first), Some(last)) =
+        (evidence_loader.each_of(stalls.steps).next(), evidence_loader.last_of(stalls.steps))
+    else {
         return Ok(None);
     };
     let period = Period { since_ms: first.since_ms, until_ms: last.until_ms.min(asked.until_ms) };

@@ -9,13 +9,13 @@ use reqpath_records::{Kind, Name, Trace};
 use reqpath_store::figures::{Beyond, Site};
 use reqpath_store::{Filter, Partial, Search, SearchAnswer, SearchCursor};
 
-use super::inquest::{Inquest, Scope};
+use super::evidence_loader::{EvidenceLoader, Scope};
 use super::tally::whole;
 use crate::Period;
 use crate::problem::Problem;
-use crate::pulse::Pulse;
 use crate::reads::Unread;
 use crate::sources::Sources;
+use crate::status_snapshot::StatusSnapshot;
 
 const FILTERS_MAX: usize = 48;
 const TRACES_AT_ONCE: usize = 50;
@@ -42,27 +42,27 @@ impl Related {
         sources: &Sources,
         filter: &Filter,
         asked: Period,
-        pulse: &Pulse,
+        status_snapshot: &StatusSnapshot,
         unread: &Unread,
     ) -> Result<Self, Problem> {
         let (mut related, stored) = (Related::default(), sources.stored().await?);
-        let period = stored.and_then(|stored| pulse.observed(stored).overlap(asked));
+        let period = stored.and_then(|stored| status_snapshot.observed(stored).overlap(asked));
         let Some(period) = period.filter(|_| filter.service.is_some() || filter.failure_service.is_some()) else {
             return Ok(related);
         };
         let mut scope = Scope { unread: unread.clone(), ..Scope::default() };
-        let inquest = Inquest::hold(sources, &mut scope, period, stored, pulse).await?;
+        let evidence_loader = EvidenceLoader::hold(sources, &mut scope, period, stored, status_snapshot).await?;
         let rollup = scope.rollup(sources, whole(period, true)).await?;
         // A call has the labels of the callee that it names, and the search itself finds those.
         if filter.service.is_some() && filter.labels.is_empty() {
             let calls = rollup.sheet.sites.iter().map(|&(site, _)| site);
             let unjoined = calls.filter(|it| it.kind == Kind::Client && !matches!(it.beyond, Beyond::Service(_)));
             related.calls = unjoined
-                .filter(|it| is_named(&filter.service, &filter.method, (inquest.fleet.party(it), it.method)))
+                .filter(|it| is_named(&filter.service, &filter.method, (evidence_loader.fleet.party(it), it.method)))
                 .collect();
         }
         if filter.failure_service.is_some() {
-            for (accusation, parts) in rollup.failures.iter().zip(inquest.case().blame(&rollup.failures)) {
+            for (accusation, parts) in rollup.failures.iter().zip(evidence_loader.case().blame(&rollup.failures)) {
                 let culprit = &parts[0].culprit;
                 if is_named(&filter.failure_service, &filter.failure_method, (culprit.party, culprit.method)) {
                     related.failures.insert((accusation.site, accusation.reason));

@@ -111,9 +111,9 @@ impl Sources {
         keys: &HashKeys,
         unread: &Unread,
     ) -> Result<Found, Problem> {
-        let pulse = self.pulse().await?;
-        let mut period = Period::asked(selection.since, selection.until, USUAL_PERIOD, pulse.now_ns)?;
-        let asked = selection.filter(pulse.now_ns, keys)?;
+        let status_snapshot = self.status_snapshot().await?;
+        let mut period = Period::asked(selection.since, selection.until, USUAL_PERIOD, status_snapshot.now_ns)?;
+        let asked = selection.filter(status_snapshot.now_ns, keys)?;
         if selection.id.is_some() && selection.since.is_none() {
             period.since_ms =
                 self.stored().await?.map_or(period.since_ms, |stored| stored.since_ms.min(period.since_ms));
@@ -132,7 +132,9 @@ impl Sources {
             after: selection.cursor()?,
         };
         let related = match selection.related {
-            Some(true) if selection.side.is_none() => Related::of(self, &filter, period, &pulse, unread).await?,
+            Some(true) if selection.side.is_none() => {
+                Related::of(self, &filter, period, &status_snapshot, unread).await?
+            }
             _ => Related::default(),
         };
         let mut spans_ns = Vec::new();
@@ -148,7 +150,7 @@ impl Sources {
             }
             _ if selection.side.is_some() => {
                 let answer;
-                (answer, spans_ns) = self.search_spans(selection, search, period, &pulse, unread).await?;
+                (answer, spans_ns) = self.search_spans(selection, search, period, &status_snapshot, unread).await?;
                 answer
             }
             Some(Order::Slowest) => self.slowest(search, &related, unread).await?,
@@ -157,20 +159,20 @@ impl Sources {
         let absence = match &selection.id {
             Some(_) if !answer.traces.is_empty() || selection.after.is_some() => None,
             Some(_) if named.is_some() => Some(Absence::filtered_out()),
-            Some(_) => Some(self.absence(selection, &filter, period, keys, &pulse, unread).await?),
+            Some(_) => Some(self.absence(selection, &filter, period, keys, &status_snapshot, unread).await?),
             None => None,
         };
         // Asking who was silent in the past is worth its cost only for an empty answer, or one with calls that lack a side.
         let may_lack = answer.traces.is_empty() || related.has_calls();
-        let is_puzzling = may_lack && !pulse.is_present(period) && selection.until.is_some();
+        let is_puzzling = may_lack && !status_snapshot.is_present(period) && selection.until.is_some();
         let rollup =
             OptionFuture::from(is_puzzling.then_some(async { self.traces.rollup(&whole(period, false)).await.ok() }));
         let rollup = rollup.await.flatten().map(|rollup| rollup.noting(unread));
-        let mut coverage = pulse.coverage(period, rollup.as_ref(), unread);
+        let mut coverage = status_snapshot.coverage(period, rollup.as_ref(), unread);
         let oldest_ns = answer.next.and(answer.traces.last()).map_or(period.since_ns(), |oldest| oldest.start_ns);
         // With a side it is a span that failed, and its trace may have recovered.
         let of_traces = Filter { failed: filter.failed.filter(|_| selection.side.is_none()), ..filter };
-        coverage.partial_because.extend(self.removals(pulse.now_ns).of_search(oldest_ns, &of_traces));
+        coverage.partial_because.extend(self.removals(status_snapshot.now_ns).of_search(oldest_ns, &of_traces));
         let summary = |(place, trace): (usize, reqpath_store::TraceSummary)| TraceSummary {
             span_duration_ns: spans_ns.get(place).copied().flatten(),
             ..trace.into()

@@ -170,9 +170,9 @@ pub(super) async fn service(
     Path(name): Path<String>,
     Query(query): Query<ServiceQuery>,
 ) -> Answer<ServicePage> {
-    let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
-    let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
-    let watched = stored.map(|stored| pulse.observed(stored));
+    let (status_snapshot, stored) = tokio::try_join!(sources.status_snapshot(), sources.stored())?;
+    let asked = Period::asked(query.since, query.until, USUAL_PERIOD, status_snapshot.now_ns)?;
+    let watched = stored.map(|stored| status_snapshot.observed(stored));
     let period = watched.and_then(|watched| watched.overlap(asked)).unwrap_or(asked).widened(OPERATION_GRAIN_NS);
     let steps = ROLLUP_OPERATION_STEPS_MAX as i64;
     let (period, step_ns) = match period.is_long() {
@@ -213,11 +213,12 @@ pub(super) async fn service(
     let is_counted = |site: &Site| site.service.as_str() == name || is_inbound(site);
     // The page is worth showing without them.
     let statements = sources.statements(indexed, labels, period, is_counted, &unread).await.unwrap_or_default();
-    let mut coverage = pulse.coverage(asked, Some(&rollup), &unread);
-    coverage.partial_because.extend(sources.removals(pulse.now_ns).of_rollups(asked));
+    let mut coverage = status_snapshot.coverage(asked, Some(&rollup), &unread);
+    coverage.partial_because.extend(sources.removals(status_snapshot.now_ns).of_rollups(asked));
     Ok(Json(ServicePage {
         period: Period::around(at_ns(0), at_ns(rollup.steps.len())),
-        settled_until_ms: pulse.settled_until_ms(requests.as_ref().and_then(|it| it.traffic.p99_ns).unwrap_or(0)),
+        settled_until_ms: status_snapshot
+            .settled_until_ms(requests.as_ref().and_then(|it| it.traffic.p99_ns).unwrap_or(0)),
         by_callers: by_callers && requests.is_some(),
         requests,
         routes: lengths.rows(by(&|site| is_request(site).then(|| (site.method.to_string(), None)))),

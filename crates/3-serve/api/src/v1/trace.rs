@@ -13,7 +13,7 @@ use reqpath_store::Operation;
 use reqpath_store::figures::Site;
 use rustc_hash::FxHashSet;
 
-use super::inquest::{Inquest, Scope};
+use super::evidence_loader::{EvidenceLoader, Scope};
 use super::messages::{self, Deliveries};
 use super::tree::CulpritView;
 use super::{Place, TraceView, wording};
@@ -88,17 +88,19 @@ impl Sources {
         let (failure, start_ns, mut sites) = (trace.first_failure?, trace.root().start_ns, Vec::new());
         Site::load(&trace.spans, &mut sites);
         let site = sites[failure.span as usize];
-        let (pulse, stored) = tokio::try_join!(self.pulse(), self.stored()).ok()?;
+        let (status_snapshot, stored) = tokio::try_join!(self.status_snapshot(), self.stored()).ok()?;
         let moment = Period::around(start_ns, start_ns.saturating_add(1));
         let mut scope = Scope::default();
-        let inquest = Inquest::hold(self, &mut scope, moment, stored, &pulse).await.ok()?;
-        let mut culprit = inquest.case().culprit(&site, failure.reason);
+        let evidence_loader = EvidenceLoader::hold(self, &mut scope, moment, stored, &status_snapshot).await.ok()?;
+        let mut culprit = evidence_loader.case().culprit(&site, failure.reason);
         if scope.unread.cause().is_some() {
             culprit.doubt(Doubt::OutOfReach);
         }
-        let callee = inquest.fleet.party(&site);
-        let below =
-            self.failure_below(trace, &trace.spans[failure.span as usize]).await.map(|it| inquest.fleet.party(&it));
+        let callee = evidence_loader.fleet.party(&site);
+        let below = self
+            .failure_below(trace, &trace.spans[failure.span as usize])
+            .await
+            .map(|it| evidence_loader.fleet.party(&it));
         if let Some(rival) = below.filter(|&it| culprit.party == callee && it != callee) {
             culprit.doubt(Doubt::Callee(rival, Fault::Errors));
         }

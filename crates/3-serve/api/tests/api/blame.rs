@@ -171,14 +171,14 @@ async fn a_gateway_error_points_at_the_one_callee_that_is_no_longer_called() {
 
 /// Only the requests that do not fail get as far as the cart, and by chance the newest seconds have none of those.
 #[tokio::test]
-async fn a_callee_that_few_requests_reach_is_not_gone_after_a_short_lull() {
-    for (onset, lull) in [(9_600, 10), (9_600, 25), (9_800, 10), (9_800, 25)] {
+async fn a_callee_that_few_requests_reach_is_not_gone_after_a_short_idle_period() {
+    for (onset, idle_period) in [(9_600, 10), (9_600, 25), (9_800, 10), (9_800, 25)] {
         let traces = play(880..1000, |tick| {
             let fails = tick >= onset && (tick % 5 != 0 || tick >= 9_900);
             let request = web([database(1)].into_iter().chain((!fails).then(|| cart(5))));
-            (tick < 9_900 + lull).then(|| request.status(if fails { 502 } else { 200 }))
+            (tick < 9_900 + idle_period).then(|| request.status(if fails { 502 } else { 200 }))
         });
-        assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "web errors?", "{onset}, {lull}");
+        assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "web errors?", "{onset}, {idle_period}");
     }
 }
 

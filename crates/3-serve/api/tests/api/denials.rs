@@ -177,7 +177,7 @@ async fn compared(traces: &[Trace], query: &str) -> Compared {
     serde_json::from_value(server.json(&format!("/api/v1/compare?{query}"), 200).await).unwrap()
 }
 
-/// One of up to twelve routes is mended, sped up, slowed or broken.
+/// One of up to twelve routes is fixed, sped up, slowed or broken.
 #[tokio::test]
 async fn a_comparison_finds_the_route_that_changed_or_says_that_it_did_not_test_it() {
     const ROUTES: [&str; 12] = ["/a", "/b", "/c", "/d", "/e", "/f", "/g", "/h", "/i", "/j", "/k", "/l"];

@@ -365,7 +365,7 @@ async fn a_release_is_compared_at_a_rare_route_that_it_fails_though_the_busiest_
 }
 
 #[tokio::test]
-async fn a_release_is_compared_at_the_route_that_it_mends_or_speeds_up_unless_it_harms_another() {
+async fn a_release_is_compared_at_the_route_that_it_fixes_or_speeds_up_unless_it_harms_another() {
     for (failed, orders_ms) in [(true, 40), (false, 120)] {
         for (prices_ms, expected) in [(100, "POST /orders"), (102, "POST /orders"), (110, "GET /prices")] {
             let scene = |is_new: bool, tick: i64| {

@@ -1,4 +1,4 @@
-//! With stored traces or seats out of reach, every route gives its whole answer, a declared part, or 503.
+//! With stored traces or workers out of reach, every route gives its whole answer, a declared part, or 503.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -53,9 +53,9 @@ impl Backend for Failing {
     }
 }
 
-/// What a cluster says while it cannot reach the seat that links `web-host`.
+/// What a cluster says while it cannot reach the worker that links `web-host`.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Seats {
+enum WorkerIds {
     Reached,
     /// The status names the host as unaccounted, or has it from its checkpoint, fails, or never comes.
     Unaccounted,
@@ -65,7 +65,7 @@ enum Seats {
 }
 
 struct Node {
-    seats: Seats,
+    workers: WorkerIds,
     /// Retention moves on to this time during the first read.
     kept_since_ns: Option<i64>,
     was_read: Arc<AtomicBool>,
@@ -73,9 +73,9 @@ struct Node {
 
 impl Node {
     async fn ask<T>(&self, whole: impl Future<Output = Result<T, String>>) -> Result<T, String> {
-        match self.seats {
-            Seats::Reached => whole.await,
-            Seats::Hanging => std::future::pending().await,
+        match self.workers {
+            WorkerIds::Reached => whole.await,
+            WorkerIds::Hanging => std::future::pending().await,
             _ => Err("some hosts are still being taken over by a node".into()),
         }
     }
@@ -85,11 +85,11 @@ impl Node {
 impl Health for Node {
     async fn status(&self) -> Result<Status, String> {
         let whole = Cluster::default().status().await?;
-        match self.seats {
-            Seats::Unaccounted => {
+        match self.workers {
+            WorkerIds::Unaccounted => {
                 Ok(Status { agents: Vec::new(), unaccounted_hosts: vec!["web-host".into()], ..whole })
             }
-            Seats::Behind => Ok(Status { lag_ms: 1000 * UNSEALED_S as u64, ..whole }),
+            WorkerIds::Behind => Ok(Status { lag_ms: 1000 * UNSEALED_S as u64, ..whole }),
             _ => self.ask(async { Ok(whole) }).await,
         }
     }
@@ -115,17 +115,17 @@ impl Health for Node {
     }
 }
 
-fn router_of(batches: &[&[Trace]], readable_from: u32, seats: Seats, kept_since_ns: Option<i64>) -> axum::Router {
+fn router_of(batches: &[&[Trace]], readable_from: u32, workers: WorkerIds, kept_since_ns: Option<i64>) -> axum::Router {
     let (all, was_read) = (MemoryTraces::new([]), Arc::<AtomicBool>::default());
     batches.iter().for_each(|traces| all.add(traces));
     let backend =
         Failing { all, readable_from, broken: Reader::new(Arc::new(Down), 1 << 20), was_read: was_read.clone() };
-    reqpath_api::router(Arc::new(Engine::over(backend)), Arc::new(Node { seats, kept_since_ns, was_read }))
+    reqpath_api::router(Arc::new(Engine::over(backend)), Arc::new(Node { workers, kept_since_ns, was_read }))
 }
 
 /// Only the batches from this number on can be read. They count from 1.
 pub fn router(batches: &[&[Trace]], readable_from: u32) -> axum::Router {
-    router_of(batches, readable_from, Seats::Reached, None)
+    router_of(batches, readable_from, WorkerIds::Reached, None)
 }
 
 /// Its status, whether it says that it is a part, and its text.
@@ -139,7 +139,7 @@ pub async fn answer(server: &Server, address: &str) -> (u16, bool, String) {
 #[tokio::test]
 async fn no_route_is_short_and_silent() {
     let traces = traffic(900..1000, |number, usual| Request { fails: number > 9500, ..usual });
-    // A seat that is out of reach seals nothing.
+    // A worker that is out of reach seals nothing.
     let (sealed, unsealed) = traces.split_at(traces.len() - 10 * UNSEALED_S);
     let last = sealed.last().unwrap();
     let runner_up = last.spans[1].inference.as_ref().unwrap().runners_up[0].parent;
@@ -149,11 +149,13 @@ async fn no_route_is_short_and_silent() {
     assert!(paths.len() >= 24, "{paths:?}");
 
     let sound = Server::of(router(&[sealed, unsealed], 0)).await;
-    let mut faults = vec![(u32::MAX, Seats::Reached), (u32::MAX, Seats::Unaccounted)];
-    faults.extend([Seats::Unaccounted, Seats::Behind, Seats::Failing, Seats::Hanging].map(|seats| (0, seats)));
-    let check = async |path: &str, (readable_from, seats): (u32, Seats)| {
-        let batches = if seats == Seats::Reached { &[sealed, unsealed][..] } else { &[sealed] };
-        let broken = Server::of(router_of(batches, readable_from, seats, None)).await;
+    let mut faults = vec![(u32::MAX, WorkerIds::Reached), (u32::MAX, WorkerIds::Unaccounted)];
+    faults.extend(
+        [WorkerIds::Unaccounted, WorkerIds::Behind, WorkerIds::Failing, WorkerIds::Hanging].map(|workers| (0, workers)),
+    );
+    let check = async |path: &str, (readable_from, workers): (u32, WorkerIds)| {
+        let batches = if workers == WorkerIds::Reached { &[sealed, unsealed][..] } else { &[sealed] };
+        let broken = Server::of(router_of(batches, readable_from, workers, None)).await;
         let address = path.replace("{span}", &runner_up.to_string()).replace("{id}", &last.id.to_string());
         let needed = if path.starts_with("/api/metrics/") { "?service=web&quantile=0.5" } else { "" };
         let address = address.replace("{service}", "web") + needed;
@@ -162,12 +164,12 @@ async fn no_route_is_short_and_silent() {
         assert!((whole_status == 200 || path.contains('*')) && !is_part, "{path}: {whole_status} {whole}");
         // The status says so by its lag. An export is of final traces, and its cursor leads to those that follow.
         let is_declared = is_declared
-            || status == 200 && path == "/api/v1/status" && seats == Seats::Behind
+            || status == 200 && path == "/api/v1/status" && workers == WorkerIds::Behind
             || status == 200 && path == "/api/v1/export" && given.lines().count() == sealed.len();
-        let needs_no_blob = path.ends_with("=20s") && seats != Seats::Reached;
+        let needs_no_blob = path.ends_with("=20s") && workers != WorkerIds::Reached;
         let names_blobs = readable_from == 0 || needs_no_blob || given.contains("traces are out of reach");
         let is_honest = status == 503 || is_declared && names_blobs || given == whole;
-        (!is_honest).then(|| format!("{path} with {readable_from} and {seats:?}: {status} {given:.200}"))
+        (!is_honest).then(|| format!("{path} with {readable_from} and {workers:?}: {status} {given:.200}"))
     };
     // The process's own figures change by themselves.
     let paths = paths.into_iter().filter(|&path| path != "/api/v1/process");
@@ -193,7 +195,7 @@ async fn what_retention_removes_during_a_read_is_told() {
         "/api/v1/traces?since=1m&limit=2000",
         "/api/traces?service=web&limit=1500",
     ] {
-        let server = Server::of(router_of(&[&traces], 0, Seats::Reached, Some(NOW_NS - 30 * SECOND_NS))).await;
+        let server = Server::of(router_of(&[&traces], 0, WorkerIds::Reached, Some(NOW_NS - 30 * SECOND_NS))).await;
         let (_, is_declared, text) = answer(&server, route).await;
         assert!(is_declared && text.contains("retention has removed"), "{route}");
     }
@@ -211,7 +213,7 @@ async fn a_tree_doubts_its_culprit_while_earlier_traces_are_out_of_reach() {
 
 #[tokio::test]
 async fn hosts_that_wait_for_a_store_do_not_make_the_cluster_unreachable() {
-    let server = Server::of(router_of(&[], 0, Seats::Unaccounted, None)).await;
+    let server = Server::of(router_of(&[], 0, WorkerIds::Unaccounted, None)).await;
     let page = answer(&server, "/metrics").await.2;
     assert!(page.contains("reqpath_cluster_reachable 1") && page.contains("reqpath_hosts_unaccounted 1"), "{page}");
 }

@@ -454,7 +454,7 @@ async fn one_that_restarts_lags_as_ever_or_works_in_rounds_keeps_it() {
 }
 
 #[tokio::test]
-async fn a_breakers_failures_stay_its_callees_once_that_is_mended() {
+async fn a_breakers_failures_stay_its_callees_once_that_is_fixed() {
     for (mended, closed, since, is_sure) in [
         (9_840, 9_860, "30s", true),
         (9_750, 9_750, "30s", true),

@@ -11,7 +11,7 @@ use crate::{Fault, Steps};
 
 /// Of the tail: calls of a second or more.
 pub(super) const STALL_CLASS: usize = 3;
-/// A breaker closes only some time after its callee has mended, and its trials get good answers meanwhile.
+/// A breaker closes only some time after its callee has recovered, and its trials get good answers meanwhile.
 const STAYS_OPEN_STEPS: usize = 2;
 
 impl<'a> Inquiry<'a> {

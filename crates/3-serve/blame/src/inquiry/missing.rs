@@ -153,8 +153,8 @@ impl<'a> Inquiry<'a> {
         })
     }
 
-    /// A breaker stays open for a while after its callee is mended, whose good calls then dilute the failed ones. So it is
-    /// judged as of the last of those.
+    /// A breaker stays open for a while after its callee is fixed, whose good calls then dilute the failed ones. So it
+    /// is judged as of the last of those.
     fn was_tripped(&self, edge: &'a Edge, series: &Series, load: &[f64]) -> Option<Lead<'a>> {
         let (timeline, Contrast { hot, calm }) = (&self.evidence.timeline, self.contrast);
         let (calls, last) = (series.per(|it| it.spans, load), hot.last()?);

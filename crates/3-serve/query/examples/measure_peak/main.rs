@@ -4,7 +4,7 @@
 
 mod nodes;
 mod past;
-mod shelf;
+mod segment_file;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng};
 use reqpath_api::Length;
 use reqpath_records::SECOND_NS;
 use reqpath_store::*;
-use shelf::{SECONDS, START_NS, Shelf};
+use segment_file::{SECONDS, START_NS, SegmentFile};
 use tower::ServiceExt;
 
 #[global_allocator]
@@ -45,28 +45,28 @@ struct Store {
 
 impl Store {
     /// As after a restart of all nodes.
-    fn new(shelf: &Arc<Shelf>, is_preparing: bool) -> Self {
-        let engine = Arc::new(Engine::over(Nodes::new(shelf, is_preparing)));
-        let keys = reqpath_api::HashKeys::new([shelf::hash_key()]);
+    fn new(segment_file: &Arc<SegmentFile>, is_preparing: bool) -> Self {
+        let engine = Arc::new(Engine::over(Nodes::new(segment_file, is_preparing)));
+        let keys = reqpath_api::HashKeys::new([segment_file::hash_key()]);
         Store { router: keys.give_to(reqpath_api::router_without_cluster(engine.clone())), engine }
     }
 
     /// Nodes do this in the background.
-    async fn make_sieves_and_locators(&self) -> Result<()> {
+    async fn make_skip_indexes_and_locators(&self) -> Result<()> {
         let make = async |engine: Arc<Engine<Nodes>>, run: Run| {
             let nodes = engine.backend();
             if let Some(locator) = nodes.reader(run.number).make_locator(&run).await? {
-                std::fs::write(nodes.shelf.path("locator", run.number), locator)?;
+                std::fs::write(nodes.segment_file.path("locator", run.number), locator)?;
             }
             for segment in Vec::from_iter(run.segments()) {
-                nodes.reader(segment.first_sequence).make_sieve(&segment).await?;
+                nodes.reader(segment.first_sequence).make_skip_index(&segment).await?;
             }
             anyhow::Ok(())
         };
-        let (table, began) = (&self.engine.backend().shelf.table, ProcessTime::now());
+        let (table, began) = (&self.engine.backend().segment_file.table, ProcessTime::now());
         let runs = table.runs().filter(|run| run.coverage.end_ns.max >= START_NS);
         let made = try_join_all(runs.map(|run| tokio::spawn(make(self.engine.clone(), run.clone())))).await?;
-        println!("sieves: {} ns of CPU a span", began.elapsed().as_nanos() as u64 / table.totals().spans);
+        println!("skip indexes: {} ns of CPU a span", began.elapsed().as_nanos() as u64 / table.totals().spans);
         made.into_iter().collect()
     }
 
@@ -87,10 +87,11 @@ impl Store {
 
     /// Prints a row of the table.
     async fn measure(&self, route: &str, paths: &[String]) -> Result<()> {
-        let shelf = &self.engine.backend().shelf;
-        Store::new(shelf, true).ask(&paths[0], Duration::ZERO).await?;
-        let cold_ms = Store::new(shelf, false).ask(&paths[0], Duration::ZERO).await?;
-        let counts = || [&shelf.reads, &shelf.read_bytes].map(|count| count.swap(0, Relaxed) / paths.len() as u64);
+        let segment_file = &self.engine.backend().segment_file;
+        Store::new(segment_file, true).ask(&paths[0], Duration::ZERO).await?;
+        let cold_ms = Store::new(segment_file, false).ask(&paths[0], Duration::ZERO).await?;
+        let counts =
+            || [&segment_file.reads, &segment_file.read_bytes].map(|count| count.swap(0, Relaxed) / paths.len() as u64);
         let (_, began, mut times_ms) = (counts(), ProcessTime::now(), Vec::new());
         for path in paths {
             times_ms.push(self.ask(path, Duration::ZERO).await?);
@@ -199,14 +200,14 @@ async fn main() -> Result<()> {
         bail!("usage: measure_peak TRACES FOLDER STORED [WORD_IN_ROUTE]..., where STORED is such as 15m or 14d")
     };
     let stored_s = stored.parse::<Length>().map_err(anyhow::Error::msg)?.0 / SECOND_NS;
-    let shelf = Arc::new(Shelf::open(Path::new(traces), Path::new(folder), stored_s.max(SECONDS))?);
-    let store = Store::new(&shelf, false);
+    let segment_file = Arc::new(SegmentFile::open(Path::new(traces), Path::new(folder), stored_s.max(SECONDS))?);
+    let store = Store::new(&segment_file, false);
     let mut questions = store.questions(&mut SmallRng::seed_from_u64(1)).await?;
     questions.retain(|(route, _)| only.is_empty() || only.iter().any(|word| route.contains(word)));
     if questions.iter().any(|(route, _)| !route.contains("since=") && !route.contains("overview")) {
-        store.make_sieves_and_locators().await?;
+        store.make_skip_indexes_and_locators().await?;
     }
-    println!("{} segments. Times are in milliseconds", shelf.table.totals().segments);
+    println!("{} segments. Times are in milliseconds", segment_file.table.totals().segments);
     println!(
         "| route | median | p99 | slowest of {READERS} at once | after a restart | CPU | reads | kB read | one trace in |"
     );

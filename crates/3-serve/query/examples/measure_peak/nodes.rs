@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 
-use crate::shelf::{START_NS, Shelf};
+use crate::segment_file::{START_NS, SegmentFile};
 
 const NODES: u64 = 6;
 const CACHE_BYTES: usize = 512 << 20;
@@ -20,7 +20,7 @@ const LANES: usize = 4;
 const REQUEST_BLOCKS_MAX: usize = 12;
 
 pub struct Nodes {
-    pub shelf: Arc<Shelf>,
+    pub segment_file: Arc<SegmentFile>,
     readers: Vec<Arc<Reader>>,
     threads: Handle,
     /// Makes and saves each digest that is asked for. Making all of 14 days' would take hours.
@@ -28,9 +28,9 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    pub fn new(shelf: &Arc<Shelf>, is_preparing: bool) -> Self {
-        let readers = (0..NODES).map(|_| Arc::new(Reader::new(shelf.clone(), CACHE_BYTES))).collect();
-        Nodes { shelf: shelf.clone(), readers, threads: Handle::current(), is_preparing }
+    pub fn new(segment_file: &Arc<SegmentFile>, is_preparing: bool) -> Self {
+        let readers = (0..NODES).map(|_| Arc::new(Reader::new(segment_file.clone(), CACHE_BYTES))).collect();
+        Nodes { segment_file: segment_file.clone(), readers, threads: Handle::current(), is_preparing }
     }
 
     pub fn reader(&self, number: u64) -> Arc<Reader> {
@@ -46,7 +46,7 @@ impl Nodes {
 #[async_trait]
 impl Backend for Nodes {
     async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError> {
-        Ok(read(&self.shelf.table))
+        Ok(read(&self.segment_file.table))
     }
 
     fn lanes(&self) -> usize {
@@ -64,12 +64,12 @@ impl Backend for Nodes {
                 Vec::from_iter(blocks.iter().copied().filter(|it| it.number % NODES == node)).chunks(REQUEST_BLOCKS_MAX)
             {
                 let (task, share, reader) = (task.clone(), share.to_vec(), self.reader(node));
-                let preparing = self.is_preparing.then(|| self.shelf.clone());
+                let preparing = self.is_preparing.then(|| self.segment_file.clone());
                 calls.push(self.call(async move {
                     let mut sum = Summed::default();
                     for block in share {
-                        if let Some(shelf) = &preparing {
-                            save_block_digest(shelf, block).await;
+                        if let Some(segment_file) = &preparing {
+                            save_block_digest(segment_file, block).await;
                         }
                         task.sum_block(&reader, block, &mut sum).await.expect("digests are sound");
                     }
@@ -94,14 +94,15 @@ impl Backend for Nodes {
             for lane in 0..LANES {
                 let batches = Vec::from_iter(task.batches(&share).into_iter().skip(lane).step_by(LANES).map(Vec::from));
                 let (task, reader) = (task.clone(), self.reader(node));
-                let preparing = self.is_preparing.then(|| self.shelf.clone());
+                let preparing = self.is_preparing.then(|| self.segment_file.clone());
                 lanes.push(self.threads.spawn(async move {
                     let mut outcome = Outcome::default();
                     for batch in batches {
-                        if let Some(shelf) = &preparing
+                        if let Some(segment_file) = &preparing
                             && let Ok(Warmed::Made(Some(digests))) = reader.warm(&batch).await
                         {
-                            std::fs::write(shelf.path("digests", batch[0].run()), digests).expect("there is room");
+                            std::fs::write(segment_file.path("digests", batch[0].run()), digests)
+                                .expect("there is room");
                         }
                         task.run(&reader, &batch, &mut outcome).await;
                     }
@@ -123,7 +124,7 @@ fn merged(parts: impl IntoIterator<Item = Outcome>) -> Outcome {
 }
 
 /// Gives one segment in place of all of a block's parts. Its digest then has the cells that theirs would give it.
-struct StandIn(Arc<Shelf>, Segment);
+struct StandIn(Arc<SegmentFile>, Segment);
 
 #[async_trait]
 impl Backend for StandIn {
@@ -141,14 +142,16 @@ impl Backend for StandIn {
     }
 }
 
-async fn save_block_digest(shelf: &Arc<Shelf>, block: BlockStamp) {
-    let path = shelf.path("block", block.number);
+async fn save_block_digest(segment_file: &Arc<SegmentFile>, block: BlockStamp) {
+    let path = segment_file.path("block", block.number);
     if !path.exists() {
-        let runs = shelf.table.runs().filter(|run| block.runs().contains(&run.number));
+        let runs = segment_file.table.runs().filter(|run| block.runs().contains(&run.number));
         let end_ns = runs.fold(Bounds::default(), |all, run| all.union(run.coverage.end_ns));
         let [first_s, last_s] = [end_ns.min, end_ns.max].map(|time_ns| (time_ns - START_NS).div_euclid(SECOND_NS));
-        let stand_in =
-            StandIn(shelf.clone(), shelf.past.thinned(first_s..last_s + 1, block.least_grain_ns() / SECOND_NS));
+        let stand_in = StandIn(
+            segment_file.clone(),
+            segment_file.past.thinned(first_s..last_s + 1, block.least_grain_ns() / SECOND_NS),
+        );
         let digest = Engine::over(stand_in).make_block_digest(block).await.expect("the block is settled");
         std::fs::write(path, digest).expect("there is room");
     }

@@ -13,7 +13,7 @@ use reqpath_blobs::BlobId;
 use reqpath_records::SECOND_NS;
 use reqpath_store::{Bounds, Coverage, EncodedSegment, Pattern, Segment, SegmentSummary};
 
-use crate::shelf::{COMMITS_PER_SECOND, SECONDS, START_NS};
+use crate::segment_file::{COMMITS_PER_SECOND, SECONDS, START_NS};
 
 pub const REPEATED_SECONDS: Range<i64> = 100..110;
 const UNTHINNED_S: i64 = 6 * 3_600;

@@ -37,7 +37,7 @@ impl Follower {
     /// Says whether it has caught up.
     async fn advance(&mut self, cluster: &Cluster, node: usize) -> bool {
         let query =
-            ExportQuery { filter: Filter::default(), after: self.cursor, spans: 1 + cluster.world.dice.below(60) };
+            ExportQuery { filter: Filter::default(), after: self.cursor, spans: 1 + cluster.world.rng.below(60) };
         let page = cluster.on(node, |node| async move { node.traces.export(&query).await }).await;
         let Some(Ok(page)) = page else { return false };
         assert_eq!((page.overtaken, page.rewound), (false, std::mem::take(&mut self.expects_rewind)));
@@ -55,7 +55,7 @@ impl Follower {
 
     /// A trace that was once visible reads the same or not at all. It is never absent.
     async fn look_again(&self, cluster: &Cluster, node: usize) -> bool {
-        let Some((&id, seen)) = self.seen.iter().nth(cluster.world.dice.below(self.seen.len() + 1)) else {
+        let Some((&id, seen)) = self.seen.iter().nth(cluster.world.rng.below(self.seen.len() + 1)) else {
             return true;
         };
         let Some(Ok(found)) = cluster.on(node, |node| async move { node.traces.trace(id).await }).await else {
@@ -101,7 +101,7 @@ fn faults_during_compaction_change_no_answer() {
             let mut cluster = Cluster::start(world, Retention::default()).await;
             let (mut follower, mut certain) = (Follower::default(), Vec::new());
             for _ in 0..8 {
-                let (victim, fault) = (cluster.world.dice.below(NODES), cluster.world.dice.below(5));
+                let (victim, fault) = (cluster.world.rng.below(NODES), cluster.world.rng.below(5));
                 let host = cluster.hosts[victim].clone();
                 match fault {
                     0 => host.lose_power(),
@@ -117,7 +117,7 @@ fn faults_during_compaction_change_no_answer() {
                         .for_each(|path| host.disk.corrupt(path)),
                 }
                 for _ in 0..40 {
-                    let other = || (victim + 1 + cluster.world.dice.below(NODES - 1)) % NODES;
+                    let other = || (victim + 1 + cluster.world.rng.below(NODES - 1)) % NODES;
                     let [sealer, exporter, reader] = std::array::from_fn(|_| other());
                     let (traces, is_certain) = cluster.seal(sealer).await;
                     certain.extend(traces.into_iter().filter(|_| is_certain));
@@ -162,9 +162,9 @@ fn large_segments_stay_as_they_are_and_are_searched_also_without_their_writer() 
         cluster.hosts[4].lose_power();
         sleep(15 * SECOND).await;
         assert_sums_agree(&cluster, 1, &follower.seen).await;
-        let sieves =
+        let skip_indexes =
             cluster.nodes[..4].iter().filter_map(|node| node.traces.backend().counters().remove("sieves_made"));
-        assert_eq!(sieves.sum::<u64>(), 100);
+        assert_eq!(skip_indexes.sum::<u64>(), 100);
         assert_eq!(cluster.nodes[0].catalog.read(|state| state.segments.totals().segments), 100);
     });
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqpath_blobs::{Blobs, BlobsConfig};
-use reqpath_catalog::{Catalog, Command, Controller, Join, LEVEL, PULSE_INTERVAL, Profile, Pulse, Seal};
+use reqpath_catalog::{Catalog, Command, Controller, HEARTBEAT_INTERVAL, Heartbeat, Join, LEVEL, Profile, Seal};
 use reqpath_consensus::{Config, Replica};
 use reqpath_platform::simulation::{Host, World};
 use reqpath_platform::{Platform, spawn};
@@ -57,9 +57,9 @@ async fn start_node(platform: Platform, address: String, retention: Retention, s
         level: reqpath_catalog::LEVEL,
     };
     while catalog.propose(Command::Join(join.clone())).await.is_err() {
-        sleep(PULSE_INTERVAL).await;
+        sleep(HEARTBEAT_INTERVAL).await;
     }
-    spawn(pulse(catalog.clone(), join));
+    spawn(heartbeat(catalog.clone(), join));
     let mut tasks = JoinSet::new();
     let profile = Profile { level: LEVEL, retention: Some(retention), is_original: true, ..Profile::default() };
     spawn(catalog.clone().keep_introduced(profile, blobs.clone()));
@@ -67,19 +67,20 @@ async fn start_node(platform: Platform, address: String, retention: Retention, s
     Arc::new(Node { catalog, traces, blobs, _tasks: tasks })
 }
 
-async fn pulse(catalog: Catalog, Join { node, incarnation, .. }: Join) {
+async fn heartbeat(catalog: Catalog, Join { node, incarnation, .. }: Join) {
     let mut controller = Controller::default();
     loop {
         let applied = *catalog.applied().borrow();
         let (applied_index, applied_ns) = (applied.index, applied.time_ns);
-        let pulse = Pulse { node, incarnation, applied_index, applied_ns, cannot_reach: Vec::new(), work: None };
-        let _ = catalog.propose(Command::Pulse(pulse)).await;
+        let heartbeat =
+            Heartbeat { node, incarnation, applied_index, applied_ns, cannot_reach: Vec::new(), work: None };
+        let _ = catalog.propose(Command::Heartbeat(heartbeat)).await;
         if let Some(decision) =
             catalog.read(|state| controller.decide(state)).filter(|_| catalog.leader() == Some(node))
         {
             let _ = catalog.propose(Command::Decide(decision)).await;
         }
-        sleep(PULSE_INTERVAL).await;
+        sleep(HEARTBEAT_INTERVAL).await;
     }
 }
 
@@ -117,8 +118,8 @@ impl Cluster {
 
     /// Seals a few traces on one node. Returns them, and whether their commit is certain.
     pub async fn seal(&mut self, index: usize) -> (Vec<Trace>, bool) {
-        let trace = |_| one_call(self.world.dice.random(), index as u16, self.world.now_ns());
-        let traces: Vec<Trace> = (0..=self.world.dice.below(8)).map(trace).collect();
+        let trace = |_| one_call(self.world.rng.random(), index as u16, self.world.now_ns());
+        let traces: Vec<Trace> = (0..=self.world.rng.below(8)).map(trace).collect();
         let is_certain = self.commit(index, &traces).await;
         (traces, is_certain)
     }
@@ -136,10 +137,10 @@ impl Node {
         let spans = segment.summary.spans;
         let segments = vec![(self.blobs.put(vec![segment.bytes]).await.ok()?, segment.summary)];
         let receipt = self.blobs.put(vec!["receipt".into()]).await.ok()?;
-        let (node, epoch) = (self.catalog.id(), self.catalog.read(|state| state.groups.epoch()));
-        let seat =
+        let (node, epoch) = (self.catalog.id(), self.catalog.read(|state| state.host_partitions.epoch()));
+        let worker_id =
             self.catalog.read(|state| Some(state.roster.workers().find(|(_, worker)| worker.node == node)?.0))?;
-        let seal = Seal { seat, epoch, number: batch, segments, spans, receipt, head: 0..1 };
+        let seal = Seal { worker_id, epoch, number: batch, segments, spans, receipt, head: 0..1 };
         self.catalog.propose(Command::Seal(seal)).await.ok().map(drop)
     }
 }

@@ -10,7 +10,7 @@ use crate::rig::Cluster;
 use crate::{Follower, SECOND};
 
 #[test]
-fn searches_stay_where_the_sieves_are_and_the_status_explains_each_absence() {
+fn searches_stay_where_the_skip_indexes_are_and_the_status_explains_each_absence() {
     run(26, |world| async move {
         let retention = Retention { disk_budget: Some(ByteSize::mib(3 * 100)), ..Retention::default() };
         let mut cluster = Cluster::start(world, retention).await;

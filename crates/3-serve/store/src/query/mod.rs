@@ -18,7 +18,7 @@ mod recount;
 mod row_check;
 mod running;
 mod sample;
-mod sieve;
+mod skip_index;
 mod task;
 mod ties;
 

@@ -13,7 +13,7 @@ use reqpath_traceql::{Detail, Test, Value};
 
 use super::cache::Cache;
 use super::plan::{Clause, Plan};
-use super::sieve::Sieves;
+use super::skip_index::SkipIndexes;
 use crate::format::body::{Dictionary, Skimmer, WantedMember};
 use crate::format::draft::sorted;
 use crate::format::head::{Extent, Head, Part, slice};
@@ -65,7 +65,7 @@ pub struct Reader {
     pub(super) digests: Cache,
     /// Their directories, of about 24 KB at the peak.
     pub(super) locators: Cache,
-    pub(super) sieves: Mutex<Sieves>,
+    pub(super) skip_indexes: Mutex<SkipIndexes>,
 }
 
 impl Reader {
@@ -73,12 +73,19 @@ impl Reader {
         let eighths = |count: usize| cache_bytes_max / 8 * count;
         let [pages, dictionaries, digests, locators] =
             [eighths(3) / 2, eighths(1), eighths(2), eighths(1) / 2].map(Cache::new);
-        Reader { source, pages, dictionaries, digests, locators, sieves: Mutex::new(Sieves::new(eighths(3))) }
+        Reader {
+            source,
+            pages,
+            dictionaries,
+            digests,
+            locators,
+            skip_indexes: Mutex::new(SkipIndexes::new(eighths(3))),
+        }
     }
 
     pub fn cached_bytes(&self) -> usize {
         let caches = [&self.pages, &self.dictionaries, &self.digests, &self.locators];
-        caches.into_iter().map(Cache::bytes).sum::<usize>() + self.sieves.lock().bytes()
+        caches.into_iter().map(Cache::bytes).sum::<usize>() + self.skip_indexes.lock().bytes()
     }
 
     /// A segment's spans by host.

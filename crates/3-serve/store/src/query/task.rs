@@ -11,7 +11,7 @@ use super::digest::digestible_batches;
 use super::measure::Measurement;
 use super::plan::{Clause, Plan};
 use super::reader::{OpenSegment, ReadError, Reader, RowSet, are_near};
-use super::sieve::Probe;
+use super::skip_index::Probe;
 use super::ties::{TieQuery, Ties};
 use crate::format::draft::sorted;
 use crate::format::index::{Field, Term, Terms};

@@ -79,7 +79,7 @@ fn calls_whose_rows_have_no_client_are_found_by_it() {
         let found = block_on(rig.store.search(&Search { filter: filter.clone(), limit: 2000, after: None })).unwrap();
         assert_eq!((found.traces.len(), rig.export(&filter).len()), (234, 234));
         rig.merge_all();
-        rig.make_sieves();
+        rig.make_skip_indexes();
     }
 }
 

@@ -37,7 +37,7 @@ fn a_callees_labels_find_its_callers_also_after_thinning() {
 #[test]
 fn a_search_reads_only_the_segments_in_which_one_instance_has_its_labels() {
     let (rig, _) = with_timeouts(37);
-    rig.make_sieves();
+    rig.make_skip_indexes();
     let segments = Vec::from_iter(rig.table().visible());
     for (filter, count) in [
         (filter(None, &[("host", "none")]), 0),

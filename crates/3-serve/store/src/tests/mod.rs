@@ -124,15 +124,18 @@ impl Rig {
         self.apply(self.prepare(&job));
     }
 
-    fn make_sieves(&self) {
-        self.table().visible().for_each(|segment| block_on(self.store.backend().reader.make_sieve(&segment)).unwrap());
+    fn make_skip_indexes(&self) {
+        self.table()
+            .visible()
+            .for_each(|segment| block_on(self.store.backend().reader.make_skip_index(&segment)).unwrap());
     }
 
-    /// Runs a check on fresh segments, on a mix, on one merged segment and on its halves, each without sieves and with them.
+    /// Runs a check on fresh segments, on a mix, on one merged segment and on its halves, each without skip indexes and
+    /// with them.
     fn at_every_stage(&mut self, check: impl Fn(&Rig)) {
         let check = |rig: &Rig| {
             check(rig);
-            rig.make_sieves();
+            rig.make_skip_indexes();
             check(rig);
         };
         check(self);

@@ -93,7 +93,7 @@ fn searches_and_their_pages_agree_with_a_scan() {
 }
 
 #[test]
-fn sieves_pass_over_most_segments_and_never_a_match_also_once_folded() {
+fn skip_indexes_pass_over_most_segments_and_never_a_match_also_once_folded() {
     let mut rig = Rig::new(24);
     (0..800).for_each(|_| rig.advance(SECOND_NS / 40, 1));
     let segments = Vec::from_iter(rig.table().visible());
@@ -101,8 +101,10 @@ fn sieves_pass_over_most_segments_and_never_a_match_also_once_folded() {
     let matches = rig.published.iter().filter(|trace| meets(trace, &filter)).count();
     for (cache_bytes, is_folded) in [(1 << 24, false), (5 << 16, true)] {
         let reader = Reader::new(rig.store.backend().store.clone(), cache_bytes);
-        segments.iter().for_each(|segment| block_on(reader.make_sieve(segment)).unwrap());
-        assert!(reader.cached_bytes() <= cache_bytes && !segments.iter().any(|segment| reader.lacks_sieve(segment)));
+        segments.iter().for_each(|segment| block_on(reader.make_skip_index(segment)).unwrap());
+        assert!(
+            reader.cached_bytes() <= cache_bytes && !segments.iter().any(|segment| reader.lacks_skip_index(segment))
+        );
         let sift = |filter: &Filter| Task::for_search(filter, 1, None).sift(&reader, &segments);
         assert!(if is_folded { sift(&filter).len() > matches + 100 } else { sift(&filter).len() == matches });
         assert_eq!(sift(&Filter { method: Some("none".into()), ..Filter::default() }), []);

@@ -18,9 +18,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::BlobCommand;
+use crate::local_store::Claim;
 use crate::node::Node;
 use crate::put::Until;
-use crate::shelf::Claim;
 
 const TICK: Duration = Duration::from_secs(1);
 /// For readers that chose a blob just before its release.
@@ -41,7 +41,8 @@ pub(crate) fn start(node: &Arc<Node>) -> JoinSet<()> {
     tasks
 }
 
-/// A node that its store fails gets no work, and so would never find out that it is mended. The blobs are never admitted.
+/// A node that its store fails gets no work, and so would never find out that it is fixed. The blobs are never
+/// admitted.
 async fn keep_trying_failed_store(node: Arc<Node>) {
     loop {
         sleep(TICK).await;

@@ -13,9 +13,9 @@ use super::walk::{Ages, Step, Walk};
 use super::{REMOVAL_GRACE, TICK, catch_up, propose};
 use crate::ask::time_limit;
 use crate::entries::Entry;
+use crate::local_store::{Copy, CopyState};
 use crate::node::Node;
 use crate::placement::Placement;
-use crate::shelf::{Copy, CopyState};
 use crate::table::{COPIES, Fate};
 use crate::{BlobCommand, BlobId, BlobTable, Peer, format};
 
@@ -57,7 +57,8 @@ pub(super) async fn run(node: Arc<Node>) {
         }
         for id in gone.into_iter().chain(shed(&node, surplus).await) {
             node.cache.lock().remove(id);
-            let remove = async move |node: Arc<Node>| node.shelf.remove(id).await.map_err(|cause| cause.to_string());
+            let remove =
+                async move |node: Arc<Node>| node.local_store.remove(id).await.map_err(|cause| cause.to_string());
             let removed = errands.run(time_limit(0), remove).await;
             node.count(if removed.is_ok() { "removed_copies" } else { "failed_removals" }, 1);
         }
@@ -67,7 +68,7 @@ pub(super) async fn run(node: Arc<Node>) {
 
 fn compare(node: &Node, table: &BlobTable, step: &Step, peers: &[Peer]) -> Differences {
     let mut found = Differences::default();
-    let (placement, mut copies) = (Placement::new(peers), node.shelf.copies.lock());
+    let (placement, mut copies) = (Placement::new(peers), node.local_store.copies.lock());
     for ids in step.ranges() {
         for (&id, copy) in copies.range_mut(ids.clone()) {
             match table.fate(id) {

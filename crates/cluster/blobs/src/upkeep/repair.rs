@@ -16,9 +16,9 @@ use super::walk::{Ages, Step, Walk};
 use super::{TICK, throttle};
 use crate::ask::time_limit;
 use crate::entries::{Copies, Entry};
+use crate::local_store::{Claim, CopyState};
 use crate::node::Node;
 use crate::placement::{Placement, count_zones};
-use crate::shelf::{Claim, CopyState};
 use crate::table::{COPIES, copies_wanted, is_each_a_holder};
 use crate::{BlobId, BlobTable, Peer};
 
@@ -75,7 +75,8 @@ async fn carry_out(node: &Node, errands: &Errands, job: &Job) -> Result<(), Stri
     let (began, &Job { id, bytes, is_move, .. }) = (Instant::now(), job);
     let copy = async move |node: Arc<Node>| {
         // A smaller disk must keep its room for new blobs.
-        if is_move && !node.shelf.space(Claim::Usual).await.is_ok_and(|(available, total)| available > total / 4) {
+        if is_move && !node.local_store.space(Claim::Usual).await.is_ok_and(|(available, total)| available > total / 4)
+        {
             return Ok(0);
         }
         node.copy_here(Class::Bulk, Claim::Usual, id, bytes).await.map(|()| bytes)
@@ -93,7 +94,7 @@ async fn carry_out(node: &Node, errands: &Errands, job: &Job) -> Result<(), Stri
 fn plan(node: &Node, table: &BlobTable, walk: &mut Walk, peers: &[Peer], is_filling: bool) -> (Step, Vec<Job>) {
     let wanted = copies_wanted(peers);
     let is_candidate = peers.iter().any(|peer| peer.id == node.id && peer.takes_copies());
-    let (placement, copies) = (Placement::new(peers), node.shelf.copies.lock());
+    let (placement, copies) = (Placement::new(peers), node.local_store.copies.lock());
     let zones = count_zones(peers.iter().filter(|peer| peer.takes_copies())).min(COPIES);
     let has_zones = peers.iter().any(|peer| peer.zone.is_some());
     let place_in = |ranked: Vec<&Peer>| ranked.iter().position(|peer| peer.id == node.id).unwrap_or(usize::MAX);

@@ -44,7 +44,7 @@ async fn serve(listener: TcpListener, stored: Arc<Mutex<Option<&'static str>>>) 
 
 #[test]
 fn an_absent_object_is_lost_until_the_store_has_it_again() {
-    let dice = run(1, |world| async move { world.dice });
+    let rng = run(1, |world| async move { world.rng });
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let (listener, stored) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Mutex::new(None)));
         let address = listener.local_addr().unwrap();
@@ -66,7 +66,7 @@ fn an_absent_object_is_lost_until_the_store_has_it_again() {
         let platform = Platform { machine: Arc::new(LocalMachine), network, disk };
         let text = format!("endpoint = 'http://{address}'\nbucket = 'b'\naccess_key_id = 'a'\nsecret_access_key = 's'");
         let config = BlobsConfig { s3: Some(toml::from_str(&text).unwrap()), ..BlobsConfig::default() };
-        let registry = Arc::new(Replica::new(NodeId(0), catalog.clone(), dice));
+        let registry = Arc::new(Replica::new(NodeId(0), catalog.clone(), rng));
         for is_there in [true, false] {
             *stored.lock() = SOUND.filter(|_| is_there);
             reqpath_blobs::Registry::barrier(&*registry).await.unwrap();

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use reqpath_blobs::{BlobCommand, BlobTable, Peer, Registry};
 use reqpath_platform::NodeId;
-use reqpath_platform::simulation::Dice;
+use reqpath_platform::simulation::SharedRng;
 use tokio::time::{Instant, sleep};
 
 const LAG: Duration = Duration::from_millis(700);
@@ -29,12 +29,12 @@ pub struct Replica {
     id: NodeId,
     catalog: Arc<Mutex<Catalog>>,
     copy: Mutex<(Instant, BlobTable)>,
-    dice: Dice,
+    rng: SharedRng,
 }
 
 impl Replica {
-    pub fn new(id: NodeId, catalog: Arc<Mutex<Catalog>>, dice: Dice) -> Self {
-        Replica { id, catalog, copy: Mutex::new((Instant::now(), BlobTable::default())), dice }
+    pub fn new(id: NodeId, catalog: Arc<Mutex<Catalog>>, rng: SharedRng) -> Self {
+        Replica { id, catalog, copy: Mutex::new((Instant::now(), BlobTable::default())), rng }
     }
 
     fn refresh(&self) -> Result<(), String> {
@@ -69,7 +69,7 @@ impl Registry for Replica {
         sleep(COMMIT_TIME).await;
         let mut catalog = self.catalog.lock();
         if catalog.cut_off.contains(&self.id) {
-            catalog.stragglers.extend(self.dice.chance(0.3).then_some(command));
+            catalog.stragglers.extend(self.rng.chance(0.3).then_some(command));
             return Err("no leader".into());
         }
         catalog.entries += 1;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reqpath_blobs::{BlobError, BlobId, Blobs};
 use reqpath_platform::NodeId;
-use reqpath_platform::simulation::{Dice, World, run};
+use reqpath_platform::simulation::{SharedRng, World, run};
 use tokio::time::sleep;
 
 use crate::catalog::Catalog;
@@ -29,7 +29,7 @@ struct Client {
     blobs: Blobs,
     catalog: Arc<Mutex<Catalog>>,
     truth: Arc<Mutex<Truth>>,
-    dice: Dice,
+    rng: SharedRng,
 }
 
 impl Client {
@@ -37,18 +37,18 @@ impl Client {
         while !self.truth.lock().stopping {
             self.write().await;
             self.read_and_perhaps_release().await;
-            sleep(self.dice.duration(Duration::ZERO..=Duration::from_secs(4))).await;
+            sleep(self.rng.duration(Duration::ZERO..=Duration::from_secs(4))).await;
         }
     }
 
     async fn write(&self) {
-        let data = content(self.dice.random(), 1 << self.dice.below(16));
+        let data = content(self.rng.random(), 1 << self.rng.below(16));
         let Ok(blob) = self.blobs.put(vec![data.clone()]).await else { return };
         assert!(self.truth.lock().names_given.insert(blob.id), "the name {} was given twice", blob.id);
-        if self.dice.chance(0.005) {
-            sleep(self.dice.duration(Duration::ZERO..=Duration::from_secs(240))).await;
+        if self.rng.chance(0.005) {
+            sleep(self.rng.duration(Duration::ZERO..=Duration::from_secs(240))).await;
         }
-        if self.dice.chance(0.9) && !self.truth.lock().stopping && self.catalog.lock().table.admit(&blob).is_ok() {
+        if self.rng.chance(0.9) && !self.truth.lock().stopping && self.catalog.lock().table.admit(&blob).is_ok() {
             self.truth.lock().live.insert(blob.id, data);
         }
     }
@@ -56,10 +56,10 @@ impl Client {
     async fn read_and_perhaps_release(&self) {
         let chosen = {
             let live = &self.truth.lock().live;
-            live.iter().nth(self.dice.below(live.len().max(1))).map(|(&id, data)| (id, data.clone()))
+            live.iter().nth(self.rng.below(live.len().max(1))).map(|(&id, data)| (id, data.clone()))
         };
         let Some((id, data)) = chosen else { return };
-        let start = self.dice.below(data.len());
+        let start = self.rng.below(data.len());
         match self.blobs.read(id, start as u64..data.len() as u64).await {
             Ok(found) => {
                 assert!(found == data[start..], "blob {id} read wrong");
@@ -86,16 +86,16 @@ impl Chaos {
     fn start_client(&self, node: usize) {
         let Cluster { world, catalog, hosts, nodes } = &self.cluster;
         let (blobs, catalog, truth) = (nodes[node].clone(), catalog.clone(), self.truth.clone());
-        hosts[node].process().spawn(Client { blobs, catalog, truth, dice: world.dice.clone() }.run());
+        hosts[node].process().spawn(Client { blobs, catalog, truth, rng: world.rng.clone() }.run());
     }
 
     async fn harm(&mut self, node: usize) {
-        let World { dice, network, .. } = self.cluster.world.clone();
+        let World { rng, network, .. } = self.cluster.world.clone();
         let (host, duration) =
-            (self.cluster.hosts[node].clone(), dice.duration(Duration::ZERO..=Duration::from_secs(130)));
+            (self.cluster.hosts[node].clone(), rng.duration(Duration::ZERO..=Duration::from_secs(130)));
         let (other, earlier_disk) =
-            (&self.cluster.hosts[dice.below(self.cluster.hosts.len())].address, host.disk.image());
-        let fault = dice.below(10);
+            (&self.cluster.hosts[rng.below(self.cluster.hosts.len())].address, host.disk.image());
+        let fault = rng.below(10);
         match fault {
             0 => self.cluster.take_down(node),
             1 => host.process().pause(),
@@ -104,10 +104,10 @@ impl Chaos {
             4 => host.disk.set_full(true),
             5 => host.disk.set_failing(true),
             6 => host.disk.stall(duration),
-            7 => host.disk.paths().iter().filter(|_| dice.chance(0.3)).for_each(|path| host.disk.corrupt(path)),
-            _ => host.jump_clock(dice.below(7200) as i64 * 1_000_000_000 - 3_600_000_000_000),
+            7 => host.disk.paths().iter().filter(|_| rng.chance(0.3)).for_each(|path| host.disk.corrupt(path)),
+            _ => host.jump_clock(rng.below(7200) as i64 * 1_000_000_000 - 3_600_000_000_000),
         }
-        if dice.chance(0.4) {
+        if rng.chance(0.4) {
             self.cluster.catalog.lock().cut_off.insert(NodeId(node as u64));
             self.cluster.change_peer(node, |peer| peer.up = false);
         }
@@ -117,7 +117,7 @@ impl Chaos {
         host.disk.set_full(false);
         host.disk.set_failing(false);
         host.process().resume();
-        if matches!(fault, 0 | 8 | 9) || dice.chance(0.2) {
+        if matches!(fault, 0 | 8 | 9) || rng.chance(0.2) {
             self.cluster.take_down(node);
             match fault {
                 8 => host.disk.restore(earlier_disk),
@@ -129,7 +129,7 @@ impl Chaos {
         }
         self.cluster.catalog.lock().cut_off.clear();
         self.cluster.change_peer(node, |peer| peer.up = true);
-        wait(dice.below(20) as u64).await;
+        wait(rng.below(20) as u64).await;
         let catalog = &mut *self.cluster.catalog.lock();
         catalog.stragglers.drain(..).for_each(|command| catalog.table.apply(command));
     }
@@ -143,7 +143,7 @@ fn simulate(seed: u64) -> BTreeSet<BlobId> {
             Chaos { cluster: Cluster::start(world, nodes).await, truth: Arc::default(), lasting: Vec::new() };
         (0..nodes).for_each(|node| chaos.start_client(node));
         for round in 0..6 {
-            let (node, data) = (chaos.cluster.world.dice.below(nodes), content(round, 40_000));
+            let (node, data) = (chaos.cluster.world.rng.below(nodes), content(round, 40_000));
             chaos.lasting.push((chaos.cluster.commit(node, &data).await, data));
             chaos.harm(node).await;
             wait(RECOVERY_SECONDS).await;

@@ -66,7 +66,7 @@ impl Cluster {
 
     async fn boot(&self, node: usize) -> Blobs {
         let (process, platform) = self.hosts[node].boot();
-        let registry = Arc::new(Replica::new(NodeId(node as u64), self.catalog.clone(), self.world.dice.clone()));
+        let registry = Arc::new(Replica::new(NodeId(node as u64), self.catalog.clone(), self.world.rng.clone()));
         process.spawn(Blobs::start(platform, registry, BlobsConfig::default())).await.unwrap().unwrap()
     }
 

@@ -16,7 +16,7 @@ fn sound() -> S3Config {
 fn refusal(s3: S3Config) -> Option<String> {
     run(1, |world| async move {
         let (process, platform) = world.host("node").boot();
-        let registry = Arc::new(Replica::new(NodeId(0), Arc::default(), world.dice));
+        let registry = Arc::new(Replica::new(NodeId(0), Arc::default(), world.rng));
         let config = BlobsConfig { s3: Some(s3), ..BlobsConfig::default() };
         assert!(!format!("{config:?}").contains("CANARY"));
         process.spawn(Blobs::start(platform, registry, config)).await.unwrap().err().map(|error| error.to_string())

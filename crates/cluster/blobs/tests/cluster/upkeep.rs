@@ -242,7 +242,7 @@ fn scrubbing_finds_a_flipped_bit_a_short_file_and_a_missing_one() {
 }
 
 #[test]
-fn three_copies_damaged_in_different_places_mend_each_other() {
+fn three_copies_damaged_in_different_places_fix_each_other() {
     run(1, |world| async move {
         let mut cluster = Cluster::start(world, 3).await;
         let (id, data) = fill(&cluster, 1, 6_000_000).await.remove(0);

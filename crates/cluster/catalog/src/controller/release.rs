@@ -1,4 +1,5 @@
-//! Keeps the seats on nodes of one release while an upgrade is under way, since two releases' seats cannot work together.
+//! Keeps the workers on nodes of one release while an upgrade is under way, since two releases' workers cannot work
+//! together.
 //!
 //! The release with the most cores has them, so they are handed over once, half way, and back again in a rollback.
 
@@ -9,7 +10,7 @@ use reqpath_records::SECOND_NS;
 
 use crate::{Bar, Decision, LEVEL, State};
 
-/// If no node of this release is left to renew the bars, the others wait this long for their seats.
+/// If no node of this release is left to renew the bars, the others wait this long for their workers.
 const BAR_NS: i64 = 6 * SECOND_NS;
 
 impl State {
@@ -18,7 +19,7 @@ impl State {
         as_joined.or(self.settings.profile(id).map(|profile| profile.level)).unwrap_or(0).max(self.settings.level())
     }
 
-    /// For a node of this release that joins while the earlier one has the seats.
+    /// For a node of this release that joins while the earlier one has the leases.
     pub(crate) fn bar_for_newcomer(&self, id: NodeId) -> Option<Decision> {
         self.roster.workers().find(|(_, worker)| worker.node != id && self.level_of(worker.node) < LEVEL)?;
         Some(Decision { number: self.roster.decisions, barred: Some((id, self.fresh_bar())), ..Decision::default() })
@@ -28,22 +29,22 @@ impl State {
         Bar { until_ns: self.now.uptime_ns + BAR_NS, length_ns: 0 }
     }
 
-    /// The live nodes that get no seat for their release.
+    /// The live nodes that get no lease for their release.
     pub(crate) fn of_idle_release(&self) -> Vec<NodeId> {
         let live = || self.roster.nodes().iter().filter(|(_, node)| node.is_alive(self.now));
         let mut weights = BTreeMap::<u32, (u32, u32)>::new();
         for (&id, node) in live() {
-            let (cores, seats) = weights.entry(self.level_of(id)).or_default();
+            let (cores, workers) = weights.entry(self.level_of(id)).or_default();
             *cores += if node.draining || self.settings.is_witness(id) { 0 } else { node.cores };
-            *seats += u32::from(self.roster.seat_of(id, node.incarnation).is_some());
+            *workers += u32::from(self.roster.worker_of(id, node.incarnation).is_some());
         }
         let working = weights.into_iter().max_by_key(|&(_, weight)| weight).map(|(level, _)| level);
         live().map(|(&id, _)| id).filter(|&id| Some(self.level_of(id)) != working).collect()
     }
 }
 
-/// A leader of the earlier release would seat any node that is not barred. These bars have no length, which tells them
-/// from those for trouble.
+/// A leader of the earlier release would worker any node that is not barred. These bars have no length, which tells
+/// them from those for trouble.
 pub(super) fn next_bar(state: &State, idle: &[NodeId]) -> Option<(NodeId, Bar)> {
     let now_ns = state.now.uptime_ns;
     let id = idle.iter().find(|id| state.roster.nodes()[id].bar.until_ns < now_ns + BAR_NS / 2)?;

@@ -1,18 +1,18 @@
-//! Spreads items of known cost over seats by their cores, moving few.
+//! Spreads items of known cost over workers by their cores, moving few.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reqpath_records::Seat;
+use reqpath_records::WorkerId;
 
-/// So that small costs keep their precision when they are divided by a seat's cores.
+/// So that small costs keep their precision when they are divided by a worker's cores.
 const SCALE: u64 = 1000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Item<Name> {
     pub name: Name,
-    pub seat: Seat,
+    pub worker_id: WorkerId,
     pub cost: u64,
-    /// It stays where it is for as long as that seat takes work.
+    /// It stays where it is for as long as that worker takes work.
     pub is_pinned: bool,
 }
 
@@ -22,7 +22,7 @@ pub(super) struct Spread<Name> {
 }
 
 struct Load<Name> {
-    seat: Seat,
+    worker_id: WorkerId,
     cores: u64,
     cost: u64,
     /// Those that may move.
@@ -36,12 +36,12 @@ impl<Name> Load<Name> {
 }
 
 impl<Name: Copy + Ord> Spread<Name> {
-    /// `takers` are the seats that take work, each with its cores.
-    pub fn of(takers: &[(Seat, u64)], items: impl Iterator<Item = Item<Name>>) -> Self {
-        let load = |&(seat, cores)| (seat, Load { seat, cores, cost: 0, items: BTreeSet::new() });
+    /// `takers` are the workers that take work, each with its cores.
+    pub fn of(takers: &[(WorkerId, u64)], items: impl Iterator<Item = Item<Name>>) -> Self {
+        let load = |&(worker_id, cores)| (worker_id, Load { worker_id, cores, cost: 0, items: BTreeSet::new() });
         let (mut loads, mut homeless) = (BTreeMap::from_iter(takers.iter().map(load)), Vec::new());
-        for Item { name, seat, cost, is_pinned } in items {
-            match loads.get_mut(&seat) {
+        for Item { name, worker_id, cost, is_pinned } in items {
+            match loads.get_mut(&worker_id) {
                 Some(load) => {
                     load.cost += cost;
                     load.items.extend((!is_pinned).then_some((cost, name)));
@@ -53,18 +53,18 @@ impl<Name: Copy + Ord> Spread<Name> {
         Spread { loads: loads.into_values().collect(), homeless }
     }
 
-    /// Places the items that have no seat, dearest first, and then evens out the loads if asked. Returns what moved.
-    pub fn settle(&mut self, evens_out: bool) -> Vec<(Name, Seat)> {
+    /// Places the items that have no lease, dearest first, and then evens out the loads if asked. Returns what moved.
+    pub fn settle(&mut self, evens_out: bool) -> Vec<(Name, WorkerId)> {
         let mut moves = BTreeMap::new();
         while let Some((cost, name)) = self.homeless.pop().or_else(|| evens_out.then(|| self.take_from_busiest())?) {
             let Some(lightest) = self.loads.iter_mut().min_by_key(|load| load.per_core(cost)) else { break };
             lightest.cost += cost;
-            moves.insert(name, lightest.seat);
+            moves.insert(name, lightest.worker_id);
         }
         moves.into_iter().collect()
     }
 
-    /// The dearest item that would leave the lightest seat clearly less busy than its own is, from the busiest seat
+    /// The dearest item that would leave the lightest worker clearly less busy than its own is, from the busiest worker
     /// that has one.
     fn take_from_busiest(&mut self) -> Option<(u64, Name)> {
         let lightest = self.loads.iter().min_by_key(|load| load.per_core(0))?;
@@ -81,7 +81,7 @@ impl<Name: Copy + Ord> Spread<Name> {
         Some(item)
     }
 
-    /// The cost on each core of the busiest seat.
+    /// The cost on each core of the busiest worker.
     pub fn peak(&self) -> u64 {
         self.loads.iter().map(|load| load.per_core(0) / SCALE).max().unwrap_or(0)
     }

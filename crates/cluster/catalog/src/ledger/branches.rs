@@ -2,7 +2,7 @@
 //!
 //! A machine that goes back to a snapshot with its memory, or is copied while it runs, goes on in its old stream. So a
 //! batch is known by its number and its cut together, and from the first that differs the stream has a *branch*. That
-//! gets an id and counts of its own, and is a stream like any other to the rest of the books.
+//! gets an id and counts of its own, and is a stream like any other to the rest of the host states.
 //!
 //! A shipment names the batch that it follows on from, and so its branch. During an upgrade it may not, and is then
 //! placed by its counts.
@@ -25,7 +25,7 @@ use reqpath_records::{BatchId, Name, SECOND_NS, StreamId, StreamReport};
 use serde::{Deserialize, Serialize};
 
 use super::{ABANDONED_AFTER_NS, Account, Fingerprints, Stream, sum, take_count};
-use crate::pack::{Arrival, BatchArrival, CLOCK_SLACK_NS};
+use crate::log_object::{Arrival, BatchArrival, CLOCK_SLACK_NS};
 
 /// About 8 s. Every checkpoint holds them.
 const RECENT_CUTS_MAX: usize = 32;
@@ -107,7 +107,7 @@ impl Trail {
             None if self.is_partial && arrival.report.ended => Taken::Perhaps,
             None => {
                 let future_ns = self.future.filter(|&(last, _)| batch.number <= last).map(|(_, cut_ns)| cut_ns);
-                // The batches of a lost pack are known only to come before the recent ones.
+                // The batches of a lost log object are known only to come before the recent ones.
                 let next_ns = self.recent_ns.iter().copied().find(|&cut_ns| cut_ns != UNKNOWN_CUT_NS);
                 match next_ns {
                     Some(next_ns) => {
@@ -250,7 +250,7 @@ impl Account {
         self.memo.branches.trails.iter_mut().map(take).filter(|prints| !prints.numbers().is_empty())
     }
 
-    /// A backlog can pass through the book before any of it is filed.
+    /// A backlog can pass through the host state before any of it is filed.
     pub fn unfiled(&self, branches: &[StreamId], numbers: &Range<u64>) -> Vec<Fingerprints> {
         let trails = self.memo.branches.trails.iter().filter(|trail| branches.contains(&trail.id));
         trails.filter_map(|trail| trail.unfiled.as_ref()?.within(numbers)).collect()

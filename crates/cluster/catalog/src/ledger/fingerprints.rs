@@ -20,7 +20,7 @@ pub struct Fingerprints {
     prints: VecDeque<u32>,
 }
 
-/// A request for the fingerprints that a host's book no longer holds. Its answer is a `Vec<Fingerprints>`.
+/// A request for the fingerprints that a host's state no longer holds. Its answer is a `Vec<Fingerprints>`.
 #[derive(Serialize, Deserialize)]
 pub enum Recall {
     /// To the host's owner, which knows what it has forgotten.
@@ -28,7 +28,8 @@ pub enum Recall {
         host: Name,
         stream: StreamId,
         numbers: Range<u64>,
-        /// Its agent has nothing newer, so this is no usual backlog. A node that lacks the book then asks all the same.
+        /// Its agent has nothing newer, so this is no usual backlog. A node that lacks the host state then asks all the
+        /// same.
         #[serde(default)]
         is_suspect: bool,
     },

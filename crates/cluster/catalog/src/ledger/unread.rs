@@ -1,11 +1,11 @@
-//! Counts the streams whose last reports an account has lost, with a pack or in a restore.
+//! Counts the streams whose last reports an account has lost, with a log object or in a restore.
 
 use reqpath_records::Finished;
 
 use super::{Account, Stream};
 
 impl Account {
-    /// After a pack is lost, with the catalog's account.
+    /// After a log object is lost, with the catalog's account.
     pub fn note_unread(&mut self, known: &Account) {
         for last in known.streams.iter().filter(|it| it.report.ended) {
             let is_ahead =

@@ -10,7 +10,7 @@ use reqpath_records::{StreamId, StreamReport};
 use serde::{Deserialize, Serialize};
 
 use super::{MISSING, add_count, take_count};
-use crate::pack::Arrival;
+use crate::log_object::Arrival;
 
 const REASON: &str = "unverified_repeats";
 const SPOOLS_MAX: usize = 4;

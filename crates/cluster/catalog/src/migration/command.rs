@@ -13,7 +13,8 @@ use crate::{Cost, Join};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Join(Join),
-    Pulse(Pulse),
+    #[serde(rename = "Pulse")]
+    Heartbeat(Heartbeat),
     Ingest(Ingest),
     Seal(Seal),
     Checkpoint(Checkpoint),
@@ -26,7 +27,7 @@ pub enum Command {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct Heartbeat {
     pub node: NodeId,
     pub incarnation: u64,
     pub applied_index: u64,

@@ -47,7 +47,7 @@ type Sections = Vec<(NodeId, Range<u32>)>;
 frozen! {
     enum Command {
         Join { node: NodeId, incarnation: u64, address: String, url: String, cores: u32 },
-        Pulse {
+        #[serde(rename = "Pulse")] Heartbeat {
             node: NodeId, incarnation: u64, applied_index: u64, applied_ns: i64, view: u64, linked_ns: i64,
             busy_percent: u8, cannot_reach: Vec<NodeId>,
         },
@@ -85,7 +85,7 @@ frozen! {
     }
 
     struct State {
-        roster: Roster, hosts: Hosts, feed: Feed, blobs: BlobTable, segments: SegmentTable, now: Moment, stored: u64,
+        roster: Roster, hosts: Hosts, ingest_log: IngestLog, blobs: BlobTable, segments: SegmentTable, now: Moment, stored: u64,
         sealed: u64, written_off: WrittenOff, checkpoint_blobs: Vec<BlobId>, due: Due,
         #[serde(skip_deserializing)] doubts: Doubts,
         #[serde(skip_deserializing)] withheld: Vec<Withheld>,
@@ -102,7 +102,7 @@ frozen! {
     }
     struct Node {
         address: String, url: String, draining: bool, cores: u32, linked_ns: i64, next_seal: u64, incarnation: u64,
-        busy_percent: u8, cannot_reach: Vec<NodeId>, pulsed_ns: i64, complaining_since_ns: Option<i64>,
+        busy_percent: u8, cannot_reach: Vec<NodeId>, last_heartbeat_ns: i64, complaining_since_ns: Option<i64>,
         barred_until_ns: i64, bar_ns: i64,
     }
     struct View { number: u64, workers: Vec<Worker> }
@@ -125,9 +125,9 @@ frozen! {
         expired: u64, dropped_by_reason: Counts, refused_by_reason: Counts, unseen: Counts,
     }
 
-    struct Feed { first_position: u64, entries: Vec<FeedEntry>, horizon_ns: i64 }
-    struct FeedEntry { position: u64, horizon_ns: i64, blob: BlobId, item: FeedItem }
-    enum FeedItem { Batches(Vec<BatchRef>), Receipt { view: u64, sections: Sections } }
+    struct IngestLog { first_position: u64, entries: Vec<IngestLogEntry>, horizon_ns: i64 }
+    struct IngestLogEntry { position: u64, horizon_ns: i64, blob: BlobId, item: IngestLogItem }
+    enum IngestLogItem { Batches(Vec<BatchRef>), Receipt { view: u64, sections: Sections } }
     struct BatchRef { host: Name, first_ordinal: u64, spans: u32, bytes: Range<u32> }
 
     #[derive(PartialEq, Eq, PartialOrd, Ord)] struct BlobId { writer: NodeId, generation: u64, number: u32 }

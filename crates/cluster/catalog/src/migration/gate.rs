@@ -79,13 +79,13 @@ impl State {
     /// Copies what is not about linking. A replica may have begun from any snapshot of the first release, so whatever
     /// else its log has left here is dropped.
     fn move_on(&mut self) {
-        (self.roster, self.groups, self.hosts, self.feed) = Default::default();
+        (self.roster, self.host_partitions, self.hosts, self.ingest_log) = Default::default();
         self.has_moved_on = true;
         let Some(released) = &self.released else { return };
         for (&id, old) in released.roster.nodes() {
             let node = self.roster.add(id);
             (node.address, node.url, node.draining) = (old.address.clone(), old.url.clone(), old.draining);
-            (node.cores, node.pulsed_ns) = (old.cores, i64::MIN / 2);
+            (node.cores, node.last_heartbeat_ns) = (old.cores, i64::MIN / 2);
         }
         for (name, old) in released.hosts.iter() {
             let host = self.hosts.add(name);

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::command::{Arrival, HostCheckpoint, Taken};
-use super::feed::BatchRef;
+use super::ingest_log::BatchRef;
 use super::roster::View;
 use crate::Moment;
 use crate::cost::Cost;
@@ -108,7 +108,7 @@ impl Hosts {
         next_number
     }
 
-    /// Gives an owner to the host of a batch that is about to enter the feed at `position`, if it was dormant.
+    /// Gives an owner to the host of a batch that is about to enter the ingest log at `position`, if it was dormant.
     pub fn wake(&mut self, batch: &BatchRef, position: u64, view: &View) {
         let Some(host) = self.by_name.get_mut(&batch.host).filter(|host| host.resume.is_none()) else { return };
         host.resume = Some(Resume { position, start: Start::Fresh { ordinal: batch.first_ordinal } });
@@ -162,7 +162,7 @@ impl Hosts {
         });
     }
 
-    /// The earliest feed position that any host would resume from.
+    /// The earliest ingest log position that any host would resume from.
     pub fn least_position(&self) -> Option<u64> {
         self.resumes().map(|resume| resume.position).min()
     }

@@ -2,16 +2,16 @@
 //!
 //! That release worked out its views while it applied its log, and took or refused each seal by them. So the tail of
 //! its log can only be read by doing exactly as it did, and nothing in here may change what it decides. The first
-//! command of a later release ends the migration. What is left is data: owners make books of it, and it goes with their
-//! checkpoints.
+//! command of a later release ends the migration. What is left is data: owners make host states of it, and it goes with
+//! their checkpoints.
 
 mod balance;
 mod command;
 mod doubts;
-mod feed;
 mod first_form;
 mod gate;
 mod hosts;
+mod ingest_log;
 mod replay;
 mod roster;
 
@@ -23,8 +23,8 @@ use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
 
 pub use self::command::Command;
-use self::feed::{Feed, FeedItem};
 use self::hosts::{Hosts, Start};
+use self::ingest_log::{IngestLog, IngestLogItem};
 use crate::{Account, Moment};
 
 type Piece = (BlobId, Range<u32>);
@@ -33,7 +33,8 @@ type Piece = (BlobId, Range<u32>);
 pub struct Released {
     roster: roster::Roster,
     hosts: Hosts,
-    feed: Feed,
+    #[serde(rename = "feed")]
+    ingest_log: IngestLog,
     stored: u64,
     checkpoint_blobs: Vec<BlobId>,
     due: replay::Due,
@@ -87,12 +88,12 @@ impl Released {
         let mut hosts = Vec::from_iter(self.hosts.iter().filter(|&(name, _)| is_wanted(name)).map(host));
         hosts.sort_unstable_by_key(|host| host.name);
         let mut receipts = Vec::new();
-        for entry in self.feed.since(0) {
+        for entry in self.ingest_log.since(0) {
             match &entry.item {
-                FeedItem::Receipt { sections, .. } => {
+                IngestLogItem::Receipt { sections, .. } => {
                     receipts.extend(sections.iter().map(|it| (entry.blob, it.1.clone())))
                 }
-                FeedItem::Batches(batches) => {
+                IngestLogItem::Batches(batches) => {
                     for batch in batches {
                         let Ok(index) = hosts.binary_search_by_key(&batch.host, |host| host.name) else { continue };
                         hosts[index].batches.push(((entry.blob, batch.bytes.clone()), batch.ordinals()));
@@ -108,6 +109,6 @@ impl Released {
     }
 
     pub(crate) fn blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.feed.since(0).map(|entry| entry.blob).chain(self.checkpoint_blobs.iter().copied())
+        self.ingest_log.since(0).map(|entry| entry.blob).chain(self.checkpoint_blobs.iter().copied())
     }
 }

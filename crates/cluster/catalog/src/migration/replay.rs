@@ -8,7 +8,7 @@ use super::Released;
 use super::balance::Balance;
 use super::command::{Checkpoint, Command, Ingest, Seal};
 use super::doubts::Doubts;
-use super::feed::FeedItem;
+use super::ingest_log::IngestLogItem;
 use super::roster::Worker;
 use crate::{Moment, State};
 
@@ -56,9 +56,9 @@ impl Released {
                 self.roster.join(join, state.now);
                 self.review_workers(state.now);
             }
-            Command::Pulse(pulse) => {
-                state.publish(pulse.applied_index, at);
-                self.roster.pulse(pulse, state.now).ok()?;
+            Command::Heartbeat(heartbeat) => {
+                state.publish(heartbeat.applied_index, at);
+                self.roster.heartbeat(heartbeat, state.now).ok()?;
                 self.review_workers(state.now);
             }
             Command::Ingest(ingest) => self.ingest(state, ingest)?,
@@ -111,12 +111,12 @@ impl Released {
             self.hosts.receive(arrival, state.now, &mut stored);
         }
         for batch in &stored {
-            self.hosts.wake(batch, self.feed.end(), self.roster.view());
+            self.hosts.wake(batch, self.ingest_log.end(), self.roster.view());
             self.stored += u64::from(batch.spans);
         }
         match ingest.blob? {
             blob if stored.is_empty() => state.blobs.release(blob.id),
-            blob => self.feed.push(blob.id, FeedItem::Batches(stored)),
+            blob => self.ingest_log.push(blob.id, IngestLogItem::Batches(stored)),
         }
         Some(())
     }
@@ -129,7 +129,7 @@ impl Released {
         state.admit(seal.segments.iter().map(|(blob, _)| blob).chain([&seal.receipt])).ok()?;
         node.next_seal = seal.number + 1;
         state.sealed += seal.spans;
-        self.feed.push(seal.receipt.id, FeedItem::Receipt { view: seal.view, sections: seal.sections });
+        self.ingest_log.push(seal.receipt.id, IngestLogItem::Receipt { view: seal.view, sections: seal.sections });
         seal.segments.into_iter().for_each(|(blob, summary)| state.segments.add(blob.id, summary, at.index));
         Some(())
     }
@@ -146,12 +146,12 @@ impl Released {
 
     fn write_off(&mut self, state: &mut State) {
         self.trim(state);
-        let feed_is_broken = self.blobs().any(|blob| state.blobs.is_lost(blob));
+        let ingest_log_is_broken = self.blobs().any(|blob| state.blobs.is_lost(blob));
         state.write_off_segments();
-        if feed_is_broken {
+        if ingest_log_is_broken {
             state.written_off.pending += self.stored - state.sealed;
             state.sealed = self.stored;
-            self.hosts.start_afresh(self.feed.end());
+            self.hosts.start_afresh(self.ingest_log.end());
             self.renew_view(state.now);
             self.trim(state);
         }
@@ -162,7 +162,7 @@ impl Released {
         self.doubts.forget_all_but(&self.hosts);
         let needed = self.hosts.checkpoint_blobs();
         let replaced = self.checkpoint_blobs.extract_if(.., |blob| !needed.contains(blob));
-        let passed = self.feed.trim(self.hosts.least_position().unwrap_or(u64::MAX));
+        let passed = self.ingest_log.trim(self.hosts.least_position().unwrap_or(u64::MAX));
         replaced.chain(passed).for_each(|blob| state.blobs.release(blob));
     }
 }

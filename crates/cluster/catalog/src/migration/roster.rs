@@ -1,4 +1,4 @@
-//! Which nodes work, decided from their pulses alone, so that a change of leader needs no hand-over.
+//! Which nodes work, decided from their heartbeats alone, so that a change of leader needs no hand-over.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use reqpath_platform::NodeId;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use serde::{Deserialize, Serialize};
 
-use super::command::Pulse;
+use super::command::Heartbeat;
 use crate::{Join, Moment, Rejection};
 
 /// Long enough to ride out a busy scheduler, short enough to leave a trace most of its 10 s.
@@ -72,7 +72,8 @@ pub struct Node {
     busy_percent: u8,
     cannot_reach: Vec<NodeId>,
     // The times below are uptime.
-    pulsed_ns: i64,
+    #[serde(rename = "pulsed_ns")]
+    last_heartbeat_ns: i64,
     complaining_since_ns: Option<i64>,
     barred_until_ns: i64,
     bar_ns: i64,
@@ -80,7 +81,7 @@ pub struct Node {
 
 impl Node {
     fn is_alive(&self, now: Moment) -> bool {
-        now.uptime_ns - self.pulsed_ns < SILENT_AFTER_NS
+        now.uptime_ns - self.last_heartbeat_ns < SILENT_AFTER_NS
     }
 
     /// Keeps the node out for twice as long as last time, unless that is long past.
@@ -115,7 +116,7 @@ impl Roster {
     /// The node, if `view` is the present one and has it working.
     pub fn fence(&mut self, node: NodeId, view: u64) -> Result<&mut Node, Rejection> {
         let works = view == self.view.number && self.view.index_of(node).is_some();
-        self.nodes.get_mut(&node).filter(|_| works).ok_or(Rejection::NoSeat)
+        self.nodes.get_mut(&node).filter(|_| works).ok_or(Rejection::NoLease)
     }
 
     pub fn join(&mut self, join: Join, now: Moment) {
@@ -127,22 +128,22 @@ impl Roster {
             (node.barred_until_ns, node.cannot_reach, node.complaining_since_ns) = Default::default();
         }
         (node.incarnation, node.address, node.url) = (join.incarnation, join.address, join.url);
-        (node.cores, node.pulsed_ns) = (join.cores.max(1), now.uptime_ns);
+        (node.cores, node.last_heartbeat_ns) = (join.cores.max(1), now.uptime_ns);
     }
 
-    pub fn pulse(&mut self, pulse: Pulse, now: Moment) -> Result<(), Rejection> {
-        let node = self.nodes.get_mut(&pulse.node).filter(|node| node.incarnation == pulse.incarnation);
+    pub fn heartbeat(&mut self, heartbeat: Heartbeat, now: Moment) -> Result<(), Rejection> {
+        let node = self.nodes.get_mut(&heartbeat.node).filter(|node| node.incarnation == heartbeat.incarnation);
         let node = node.ok_or(Rejection::UnknownNode)?;
         // A node that cannot follow the catalog, as with a full disk, is as good as dead.
-        if now.time_ns.saturating_sub(pulse.applied_ns) < SILENT_AFTER_NS {
-            node.pulsed_ns = now.uptime_ns;
+        if now.time_ns.saturating_sub(heartbeat.applied_ns) < SILENT_AFTER_NS {
+            node.last_heartbeat_ns = now.uptime_ns;
         }
-        if pulse.view == self.view.number {
-            node.linked_ns = pulse.linked_ns;
+        if heartbeat.view == self.view.number {
+            node.linked_ns = heartbeat.linked_ns;
         }
         node.complaining_since_ns =
-            node.complaining_since_ns.or(Some(now.uptime_ns)).filter(|_| !pulse.cannot_reach.is_empty());
-        (node.busy_percent, node.cannot_reach) = (pulse.busy_percent, pulse.cannot_reach);
+            node.complaining_since_ns.or(Some(now.uptime_ns)).filter(|_| !heartbeat.cannot_reach.is_empty());
+        (node.busy_percent, node.cannot_reach) = (heartbeat.busy_percent, heartbeat.cannot_reach);
         let least_linked_ns = self.workers().map(|(_, node)| node.linked_ns).min();
         self.linked_ns = self.linked_ns.max(least_linked_ns.unwrap_or(0));
         Ok(())
@@ -199,8 +200,8 @@ impl Roster {
         self.view.workers.iter().filter_map(|worker| Some((worker.node, self.nodes.get(&worker.node)?)))
     }
 
-    /// The live worker at the end of the most broken paths between workers. One that has stopped pulsing comes
-    /// first, since a node that just died may so far have been missed by only one other.
+    /// The live worker at the end of the most broken paths between workers. One that has stopped sending heartbeats
+    /// comes first, since a node that just died may so far have been missed by only one other.
     fn most_cut_off(&self, now: Moment) -> Option<NodeId> {
         let mut broken_paths = BTreeMap::<NodeId, u32>::new();
         let mut settled = false;
@@ -211,7 +212,7 @@ impl Roster {
                 [id, peer].into_iter().for_each(|end| *broken_paths.entry(end).or_default() += 1);
             }
         }
-        let is_quiet = |id| now.uptime_ns - self.nodes[&id].pulsed_ns > COMPLAINTS_SETTLE_NS;
+        let is_quiet = |id| now.uptime_ns - self.nodes[&id].last_heartbeat_ns > COMPLAINTS_SETTLE_NS;
         broken_paths.into_iter().max_by_key(|&(id, paths)| (is_quiet(id), paths)).map(|(id, _)| id).filter(|_| settled)
     }
 

@@ -16,8 +16,8 @@ impl Rig {
     fn sight(&mut self, host: &str, ago_s: i64, addresses: &[u8], is_last: bool) -> bool {
         let (now_ns, addresses) = (self.at.time_ns, Vec::from_iter(addresses.iter().copied().map(address)));
         let news = self.state.hosts.news(host.into(), now_ns - ago_s * SECOND_NS, &addresses, is_last, now_ns);
-        let pack = self.pack(news.iter().map(|news| (host, news.clone())).collect());
-        self.apply(pack).unwrap();
+        let log_object = self.log_object(news.iter().map(|news| (host, news.clone())).collect());
+        self.apply(log_object).unwrap();
         news.is_some()
     }
 
@@ -94,8 +94,8 @@ fn only_an_agent_in_doubt_may_move_the_time_and_only_by_a_day() {
     rig.sight("new", 0, &[2], false);
     assert!(may_vouch(&rig, "a", 3600) && !may_vouch(&rig, "a", 90_000) && !may_vouch(&rig, "new", 1));
     rig.decide();
-    let (seat, blob, progress) =
-        (rig.seat(1).unwrap(), rig.blob(), Progress { trusted: vec!["a".into()], ..Progress::default() });
-    rig.apply(Command::Checkpoint { seat, number: 1, blob, progress, keeps: Vec::new() }).unwrap();
+    let (worker_id, blob, progress) =
+        (rig.worker_id(1).unwrap(), rig.blob(), Progress { trusted: vec!["a".into()], ..Progress::default() });
+    rig.apply(Command::Checkpoint { worker_id, number: 1, blob, progress, keeps: Vec::new() }).unwrap();
     assert!(!may_vouch(&rig, "a", 1));
 }

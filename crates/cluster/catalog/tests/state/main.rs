@@ -3,11 +3,11 @@
 mod budget;
 mod first_tables;
 mod hosts;
+mod live_windows;
 mod parcels;
 mod releases;
 mod rig;
 mod settings;
-mod slices;
 mod spools;
 mod views;
 mod write_off;

@@ -18,7 +18,7 @@ fn of_earlier_release() -> Rig {
 }
 
 #[test]
-fn seats_pass_to_the_release_of_most_nodes_in_one_view_and_back() {
+fn workers_pass_to_the_release_of_most_nodes_in_one_view_and_back() {
     let mut rig = of_earlier_release();
     let first_view = rig.view();
     let mut workers_after = |node, level| {
@@ -32,19 +32,19 @@ fn seats_pass_to_the_release_of_most_nodes_in_one_view_and_back() {
 }
 
 #[test]
-fn under_an_earlier_leader_the_other_release_is_barred_before_it_is_unseated() {
+fn under_an_earlier_leader_the_other_release_is_barred_before_it_is_dismissed() {
     let mut rig = of_earlier_release();
     (1..=3).for_each(|node| set_level(&mut rig, node, LEVEL));
     let mut steps = Vec::new();
     while let Some(decision) = Controller::keep_releases_apart(&rig.state) {
-        steps.push((decision.barred.map(|(node, _)| node.0), decision.unseated.len()));
+        steps.push((decision.barred.map(|(node, _)| node.0), decision.dismissed.len()));
         rig.apply(Command::Decide(decision)).unwrap();
     }
     assert_eq!((steps, rig.workers()), (vec![(Some(4), 0), (None, 1)], vec![1, 2, 3]));
 }
 
 #[test]
-fn a_node_that_goes_back_gets_no_seat_by_the_profile_of_its_last_run() {
+fn a_node_that_goes_back_gets_no_lease_by_the_profile_of_its_last_run() {
     let mut rig = Rig::with_nodes(4);
     NODES.into_iter().for_each(|node| set_level(&mut rig, node, LEVEL));
     rig.join_at_level(1, 2, 0);

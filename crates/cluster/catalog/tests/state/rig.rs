@@ -2,13 +2,13 @@ use reqpath_blobs::{BlobCommand, BlobId, NewBlob};
 use reqpath_catalog::*;
 use reqpath_consensus::{Applied, State as _};
 use reqpath_platform::NodeId;
-use reqpath_records::{MILLISECOND_NS, SECOND_NS, Seat};
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, WorkerId};
 
 /// A catalog with its controller, and nodes that do as they are told at once.
 pub struct Rig {
     pub state: State,
     pub at: Applied,
-    /// What the checkpoints say of these hosts' groups.
+    /// What the checkpoints say of these hosts' host partitions.
     pub costs: Vec<(&'static str, Cost)>,
     controller: Controller,
     blobs: u32,
@@ -46,23 +46,23 @@ impl Rig {
         Some(decision)
     }
 
-    /// Each node pulses every 200 ms, as `adjust` leaves its pulse, and saves a checkpoint every second.
-    pub fn run(&mut self, milliseconds: i64, nodes: &[u64], adjust: impl Fn(&mut Pulse)) {
+    /// Each node heartbeats every 200 ms, as `adjust` leaves its heartbeat, and saves a checkpoint every second.
+    pub fn run(&mut self, milliseconds: i64, nodes: &[u64], adjust: impl Fn(&mut Heartbeat)) {
         for _ in 0..milliseconds / 200 {
             self.at.time_ns += 200 * MILLISECOND_NS;
             for &node in nodes {
                 let Applied { index: applied_index, time_ns, .. } = self.at;
-                let work = self.seat(node).map(|seat| Standing {
-                    seat,
+                let work = self.worker_id(node).map(|worker_id| Standing {
+                    worker_id,
                     linked_ns: time_ns,
                     view: self.view(),
                     ..Standing::default()
                 });
                 let (node, applied_ns, cannot_reach) = (NodeId(node), time_ns, Vec::new());
-                let mut pulse = Pulse { node, incarnation: 0, applied_index, applied_ns, cannot_reach, work };
-                adjust(&mut pulse);
-                self.apply(Command::Pulse(pulse)).unwrap();
-                if time_ns % SECOND_NS == 0 && self.seat(node.0).is_some() {
+                let mut heartbeat = Heartbeat { node, incarnation: 0, applied_index, applied_ns, cannot_reach, work };
+                adjust(&mut heartbeat);
+                self.apply(Command::Heartbeat(heartbeat)).unwrap();
+                if time_ns % SECOND_NS == 0 && self.worker_id(node.0).is_some() {
                     self.checkpoint(node.0, Vec::new());
                 }
             }
@@ -80,15 +80,15 @@ impl Rig {
         nodes
     }
 
-    pub fn seat(&self, node: u64) -> Option<Seat> {
-        self.state.roster.workers().find(|(_, worker)| worker.node.0 == node).map(|(seat, _)| seat)
+    pub fn worker_id(&self, node: u64) -> Option<WorkerId> {
+        self.state.roster.workers().find(|(_, worker)| worker.node.0 == node).map(|(worker_id, _)| worker_id)
     }
 
     pub fn owner(&self, host: &str) -> Option<u64> {
-        Some(self.state.roster.worker(self.state.groups.of_host(host.into()).owner)?.node.0)
+        Some(self.state.roster.worker(self.state.host_partitions.of_host(host.into()).owner)?.node.0)
     }
 
-    /// Names of hosts that the node owns, each in a group of its own.
+    /// Names of hosts that the node owns, each in a host partition of its own.
     pub fn hosts_of<const COUNT: usize>(&self, node: u64) -> [&'static str; COUNT] {
         let mut names = (0..).map(|number| &*format!("h{number}").leak()).filter(|host| self.owner(host) == Some(node));
         [(); COUNT].map(|()| names.next().unwrap())
@@ -100,30 +100,37 @@ impl Rig {
         NewBlob { id, bytes: 1, copies: vec![NodeId(1)] }
     }
 
-    pub fn pack(&mut self, news: Vec<(&str, HostNews)>) -> Command {
-        let (epoch, news) = (self.state.groups.epoch(), news.into_iter().map(|(host, it)| (host.into(), it)).collect());
-        Command::Pack { epoch, blob: self.blob(), head: 0..1, readers: Vec::new(), news }
+    pub fn log_object(&mut self, news: Vec<(&str, HostNews)>) -> Command {
+        let (epoch, news) =
+            (self.state.host_partitions.epoch(), news.into_iter().map(|(host, it)| (host.into(), it)).collect());
+        Command::LogObject { epoch, blob: self.blob(), head: 0..1, readers: Vec::new(), news }
     }
 
-    pub fn seal(&mut self, seat: Seat, epoch: u64, number: u64) -> Result<Reply, Rejection> {
+    pub fn seal(&mut self, worker_id: WorkerId, epoch: u64, number: u64) -> Result<Reply, Rejection> {
         let (segments, receipt) = (Vec::new(), self.blob());
-        self.apply(Command::Seal(Seal { seat, epoch, number, segments, spans: 5, receipt, head: 0..1 }))
+        self.apply(Command::Seal(Seal { worker_id, epoch, number, segments, spans: 5, receipt, head: 0..1 }))
     }
 
     /// Hands over all that has an heir. Returns the blob.
-    pub fn checkpoint(&mut self, node: u64, keeps: Vec<Group>) -> BlobId {
-        let (seat, end, blob) = (self.seat(node).unwrap(), self.state.feed.end(), self.blob());
-        let owned = Vec::from_iter(self.state.groups.iter().filter(|(_, holding)| holding.owner == seat));
-        let cost = |group| self.costs.iter().find(|&&(host, _)| Group::of(host.into()) == group).map(|it| it.1);
+    pub fn checkpoint(&mut self, node: u64, keeps: Vec<HostPartition>) -> BlobId {
+        let (worker_id, end, blob) = (self.worker_id(node).unwrap(), self.state.ingest_log.end(), self.blob());
+        let owned = Vec::from_iter(self.state.host_partitions.iter().filter(|(_, holding)| holding.owner == worker_id));
+        let cost = |host_partition| {
+            self.costs.iter().find(|&&(host, _)| HostPartition::of(host.into()) == host_partition).map(|it| it.1)
+        };
         let progress = Progress {
-            packs_position: end,
+            log_objects_position: end,
             receipts_position: end,
             oldest_position: end,
-            groups: owned.iter().map(|&(group, it)| (group, it.tenure, cost(group).unwrap_or_default())).collect(),
+            host_partitions: owned
+                .iter()
+                .map(|&(host_partition, it)| (host_partition, it.tenure, cost(host_partition).unwrap_or_default()))
+                .collect(),
             handed_over: owned.iter().filter(|(_, holding)| holding.heir.is_some()).map(|it| it.0).collect(),
             ..Progress::default()
         };
-        self.apply(Command::Checkpoint { seat, number: self.at.index, blob: blob.clone(), progress, keeps }).unwrap();
+        self.apply(Command::Checkpoint { worker_id, number: self.at.index, blob: blob.clone(), progress, keeps })
+            .unwrap();
         blob.id
     }
 }

@@ -166,12 +166,12 @@ fn a_host_runs_on_though_a_machine_from_its_image_has_ended_its_stream() {
 
 #[test]
 fn a_shipment_from_before_its_end_does_not_open_a_stream_again() {
-    for is_pack_lost in [false, true] {
+    for is_log_object_lost in [false, true] {
         let (mut account, mut spool) = (Account::default(), Spool::default());
         spool.run(10, &mut account);
         spool.cut(10);
         let held_up = spool.clone();
-        spool.hear_answer(is_pack_lost.into());
+        spool.hear_answer(is_log_object_lost.into());
         spool.ship_after_restart(1, &mut account);
         held_up.send_at(NOW_NS + SECOND_NS, 1, &mut account);
         assert!(account.is_closed());

@@ -1,4 +1,4 @@
-use reqpath_catalog::{Command, Cost, Decision, Group, Pulse, Rejection};
+use reqpath_catalog::{Command, Cost, Decision, Heartbeat, HostPartition, Rejection};
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
 
@@ -13,54 +13,57 @@ fn dear<const COUNT: usize>(
 }
 
 #[test]
-fn a_silent_node_loses_its_seat_and_nothing_else_moves() {
+fn a_silent_node_loses_its_lease_and_nothing_else_moves() {
     let mut rig = Rig::with_nodes(6);
-    let owners = |rig: &Rig| Vec::from_iter(rig.state.groups.iter().map(|(_, it)| (it.owner, it.heir)));
-    let (view, before, lost) = (rig.state.roster.view().clone(), owners(&rig), rig.seat(3).unwrap());
-    let epoch = rig.state.groups.epoch();
+    let owners = |rig: &Rig| Vec::from_iter(rig.state.host_partitions.iter().map(|(_, it)| (it.owner, it.heir)));
+    let (view, before, lost) = (rig.state.roster.view().clone(), owners(&rig), rig.worker_id(3).unwrap());
+    let epoch = rig.state.host_partitions.epoch();
     rig.run(1600, &[1, 2, 4, 5, 6], |_| {});
     assert_eq!(rig.workers(), [1, 2, 4, 5, 6]);
     assert!(before.iter().zip(owners(&rig)).all(|(&before, after)| (before == after) != (before.0 == lost)));
     let joiners = view.joiners.iter().zip(&rig.state.roster.view().joiners);
     assert!(joiners.into_iter().all(|(before, after)| (before == after) != (*before == lost)));
 
-    let (survivor, present) = (rig.seat(1).unwrap(), rig.state.groups.epoch());
-    assert_eq!(rig.seal(lost, present, 0), Err(Rejection::NoSeat));
+    let (survivor, present) = (rig.worker_id(1).unwrap(), rig.state.host_partitions.epoch());
+    assert_eq!(rig.seal(lost, present, 0), Err(Rejection::NoLease));
     assert_eq!(rig.seal(survivor, epoch, 0), Err(Rejection::OldEpoch));
     assert!(rig.seal(survivor, present, 0).is_ok());
 }
 
 #[test]
-fn a_seal_or_a_pack_sent_twice_counts_once() {
+fn a_seal_or_a_log_object_sent_twice_counts_once() {
     let mut rig = Rig::with_nodes(1);
-    let (pack, end) = (rig.pack(Vec::new()), rig.state.feed.end());
+    let (log_object, end) = (rig.log_object(Vec::new()), rig.state.ingest_log.end());
     for _ in 0..2 {
-        rig.seal(rig.seat(1).unwrap(), rig.state.groups.epoch(), 0).unwrap();
-        rig.apply(pack.clone()).unwrap();
+        rig.seal(rig.worker_id(1).unwrap(), rig.state.host_partitions.epoch(), 0).unwrap();
+        rig.apply(log_object.clone()).unwrap();
     }
-    assert_eq!(rig.state.feed.end(), end + 2);
+    assert_eq!(rig.state.ingest_log.end(), end + 2);
 }
 
 #[test]
 fn a_decision_made_from_an_old_state_is_refused() {
     let mut rig = Rig::with_nodes(2);
-    let stale = Decision { unseated: vec![rig.seat(1).unwrap()], ..Decision::default() };
+    let stale = Decision { dismissed: vec![rig.worker_id(1).unwrap()], ..Decision::default() };
     assert_eq!((rig.apply(Command::Decide(stale)), rig.workers()), (Err(Rejection::Conflict), vec![1, 2]));
 }
 
 #[test]
-fn a_group_moves_with_its_owners_checkpoint_and_the_owner_gets_receipts_until_it_keeps_nothing() {
+fn a_host_partition_moves_with_its_owners_checkpoint_and_the_owner_gets_receipts_until_it_keeps_nothing() {
     let mut rig = Rig::with_nodes(1);
-    let old_pack = rig.pack(Vec::new());
+    let old_log_object = rig.log_object(Vec::new());
     rig.join(2, 0);
-    let (group, heir) = rig.decide().unwrap().groups[0];
-    let keepers = |rig: &Rig| Vec::from_iter(rig.state.groups.get(group).keepers());
-    let lender = rig.seat(1).unwrap();
+    let (host_partition, heir) = rig.decide().unwrap().host_partitions[0];
+    let keepers = |rig: &Rig| Vec::from_iter(rig.state.host_partitions.get(host_partition).keepers());
+    let lender = rig.worker_id(1).unwrap();
     assert_eq!(keepers(&rig), [lender]);
     rig.checkpoint(1, Vec::new());
-    assert_eq!((keepers(&rig), &rig.state.groups.get(group).resume.readers), (vec![lender, heir], &vec![lender, heir]));
-    assert_eq!(rig.apply(old_pack), Err(Rejection::OldEpoch));
-    rig.checkpoint(1, Vec::<Group>::from([group]));
+    assert_eq!(
+        (keepers(&rig), &rig.state.host_partitions.get(host_partition).resume.readers),
+        (vec![lender, heir], &vec![lender, heir])
+    );
+    assert_eq!(rig.apply(old_log_object), Err(Rejection::OldEpoch));
+    rig.checkpoint(1, Vec::<HostPartition>::from([host_partition]));
     assert_eq!(keepers(&rig), [lender, heir]);
     rig.checkpoint(1, Vec::new());
     assert_eq!(keepers(&rig), [heir]);
@@ -81,8 +84,8 @@ fn an_outage_of_the_catalog_evicts_nobody_but_a_restart_opens_a_view() {
 #[test]
 fn a_node_cut_off_from_its_peers_stays_out_until_it_reaches_them() {
     let mut rig = Rig::with_nodes(3);
-    let cut = |pulse: &mut Pulse| {
-        pulse.cannot_reach = if pulse.node == NodeId(1) { vec![NodeId(2), NodeId(3)] } else { vec![NodeId(1)] };
+    let cut = |heartbeat: &mut Heartbeat| {
+        heartbeat.cannot_reach = if heartbeat.node == NodeId(1) { vec![NodeId(2), NodeId(3)] } else { vec![NodeId(1)] };
     };
     let view = rig.view();
     rig.run(20_000, &[1, 2, 3], cut);
@@ -96,8 +99,8 @@ fn a_node_that_the_store_fails_stays_out_until_it_is_served_unless_the_store_fai
     for (failed, left) in [(&[1][..], &[2, 3][..]), (&[1, 2, 3], &[1, 2, 3])] {
         let mut rig = Rig::with_nodes(3);
         let fails = |nodes: &'static [u64]| {
-            |pulse: &mut Pulse| {
-                pulse.cannot_reach.extend(nodes.contains(&pulse.node.0).then_some(reqpath_blobs::BUCKET))
+            |heartbeat: &mut Heartbeat| {
+                heartbeat.cannot_reach.extend(nodes.contains(&heartbeat.node.0).then_some(reqpath_blobs::BUCKET))
             }
         };
         rig.run(4000, &[1, 2, 3], fails(&[1]));
@@ -114,10 +117,10 @@ fn a_trailing_node_is_benched_only_if_it_is_not_catching_up_and_the_others_have_
         let mut rig = Rig::with_nodes(3);
         let began_ns = rig.at.time_ns;
         rig.at.time_ns += 20 * SECOND_NS;
-        rig.run(7000, &[1, 2, 3], |pulse| {
-            let Some(standing) = &mut pulse.work else { return };
+        rig.run(7000, &[1, 2, 3], |heartbeat| {
+            let Some(standing) = &mut heartbeat.work else { return };
             standing.busy_percent = busy_percent;
-            if pulse.node == NodeId(2) {
+            if heartbeat.node == NodeId(2) {
                 standing.linked_ns = began_ns + (standing.linked_ns - began_ns - 20 * SECOND_NS) * speed_percent / 100;
             }
         });
@@ -133,10 +136,10 @@ fn a_trailing_node_stays_if_it_has_company_or_the_others_were_lately_pressed() {
     let workers_after = |trailing: &[u64], filling_until_s: i64| {
         let mut rig = Rig::with_nodes(5);
         let began_ns = rig.at.time_ns;
-        rig.run(9000, &[1, 2, 3, 4, 5], |pulse| {
-            let (passed_ns, Some(standing)) = (pulse.applied_ns - began_ns, &mut pulse.work) else { return };
+        rig.run(9000, &[1, 2, 3, 4, 5], |heartbeat| {
+            let (passed_ns, Some(standing)) = (heartbeat.applied_ns - began_ns, &mut heartbeat.work) else { return };
             standing.is_filling = passed_ns < filling_until_s * SECOND_NS;
-            if trailing.contains(&pulse.node.0) {
+            if trailing.contains(&heartbeat.node.0) {
                 standing.linked_ns = began_ns + passed_ns / 2;
             }
         });
@@ -146,19 +149,19 @@ fn a_trailing_node_stays_if_it_has_company_or_the_others_were_lately_pressed() {
 }
 
 #[test]
-fn on_filling_links_nobody_is_benched_and_one_seat_holds_back_all_agents() {
+fn on_filling_links_nobody_is_benched_and_one_worker_holds_back_all_agents() {
     for (filling, workers, held_back) in [(&[2][..], 2, 1), (&[1, 2][..], 3, 3)] {
         let mut rig = Rig::with_nodes(3);
         let stalled_ns = rig.at.time_ns;
-        let adjust = |pulse: &mut reqpath_catalog::Pulse| {
-            let Some(standing) = &mut pulse.work else { return };
-            standing.is_filling = filling.contains(&pulse.node.0);
-            if pulse.node == NodeId(2) {
+        let adjust = |heartbeat: &mut reqpath_catalog::Heartbeat| {
+            let Some(standing) = &mut heartbeat.work else { return };
+            standing.is_filling = filling.contains(&heartbeat.node.0);
+            if heartbeat.node == NodeId(2) {
                 (standing.linked_ns, standing.takes_until_ns) = (stalled_ns, Some(stalled_ns));
             }
         };
         rig.run(400, &[1, 2, 3], adjust);
-        let credits_ns = (1..=3).filter_map(|node| rig.state.takes_until_ns(rig.seat(node)?));
+        let credits_ns = (1..=3).filter_map(|node| rig.state.takes_until_ns(rig.worker_id(node)?));
         assert_eq!(credits_ns.count(), held_back);
         rig.run(9000, &[1, 2, 3], adjust);
         assert_eq!(rig.workers().len(), workers);
@@ -172,9 +175,9 @@ fn hosts_move_when_measured_costs_are_uneven_and_then_stay() {
     rig.costs = dear([one, other], 400_000, false);
     rig.run(16_000, &[1, 2], |_| {});
     assert_ne!(rig.owner(one), rig.owner(other));
-    let epoch = rig.state.groups.epoch();
+    let epoch = rig.state.host_partitions.epoch();
     rig.run(60_000, &[1, 2], |_| {});
-    assert_eq!((rig.view(), rig.state.groups.epoch()), (view, epoch));
+    assert_eq!((rig.view(), rig.state.host_partitions.epoch()), (view, epoch));
 }
 
 #[test]
@@ -237,7 +240,9 @@ fn a_drained_node_hands_over_before_it_leaves_and_the_last_cannot_be_drained() {
 fn a_node_that_alone_complains_of_a_dead_one_is_not_evicted_for_it() {
     let mut rig = Rig::with_nodes(3);
     let view = rig.view();
-    rig.run(1800, &[2, 3], |pulse| pulse.cannot_reach.extend((pulse.node == NodeId(3)).then_some(NodeId(1))));
+    rig.run(1800, &[2, 3], |heartbeat| {
+        heartbeat.cannot_reach.extend((heartbeat.node == NodeId(3)).then_some(NodeId(1)))
+    });
     assert_eq!((rig.workers(), rig.view()), (vec![2, 3], view + 1));
 }
 
@@ -246,7 +251,7 @@ fn an_election_does_not_put_off_the_loss_of_a_node_that_all_miss() {
     let mut rig = Rig::with_nodes(3);
     rig.run(200, &[1, 2, 3], |_| {});
     rig.at.time_ns += SECOND_NS;
-    rig.run(600, &[2, 3], |pulse| pulse.cannot_reach.push(NodeId(1)));
+    rig.run(600, &[2, 3], |heartbeat| heartbeat.cannot_reach.push(NodeId(1)));
     assert_eq!(rig.workers(), [2, 3]);
 }
 
@@ -256,8 +261,8 @@ fn two_nodes_that_are_equally_slow_are_set_aside_unless_that_soon_passes() {
     rig.run(10_000, &nodes, |_| ());
     let stuck_ns = rig.at.time_ns;
     for (milliseconds, workers) in [(7000, 6), (13_000, 4)] {
-        rig.run(milliseconds, &nodes, |pulse| {
-            pulse.work.iter_mut().filter(|_| pulse.node.0 > 4).for_each(|work| work.linked_ns = stuck_ns)
+        rig.run(milliseconds, &nodes, |heartbeat| {
+            heartbeat.work.iter_mut().filter(|_| heartbeat.node.0 > 4).for_each(|work| work.linked_ns = stuck_ns)
         });
         assert_eq!(rig.workers(), nodes[..workers]);
     }

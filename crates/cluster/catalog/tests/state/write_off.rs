@@ -1,6 +1,6 @@
 use reqpath_blobs::{BlobCommand, BlobId};
 use reqpath_catalog::{
-    Command, DormantBooks, Group, Intake, LEVEL, Progress, Rejection, Reply, Seal, SettingsCommand, Start,
+    Command, DormantHostStates, HostPartition, Intake, LEVEL, Progress, Rejection, Reply, Seal, SettingsCommand, Start,
 };
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
@@ -16,27 +16,28 @@ impl Rig {
 }
 
 #[test]
-fn checkpoints_release_the_feed_and_each_other() {
+fn checkpoints_release_the_ingest_log_and_each_other() {
     let mut rig = Rig::with_nodes(1);
-    let pack = rig.pack(Vec::new());
-    rig.apply(pack).unwrap();
+    let log_object = rig.log_object(Vec::new());
+    rig.apply(log_object).unwrap();
     rig.run(3400, &[1], |_| {});
-    assert_eq!((rig.state.feed.since(1).is_none(), rig.state.blobs.totals(&[]).blobs <= 2), (true, true));
+    assert_eq!((rig.state.ingest_log.since(1).is_none(), rig.state.blobs.totals(&[]).blobs <= 2), (true, true));
 }
 
 #[test]
-fn writing_off_a_pack_disturbs_no_seat_and_no_other_entry() {
+fn writing_off_a_log_object_disturbs_no_worker_and_no_other_entry() {
     let mut rig = Rig::with_nodes(2);
-    for pack in [rig.pack(Vec::new()), rig.pack(Vec::new())] {
-        rig.apply(pack).unwrap();
+    for log_object in [rig.log_object(Vec::new()), rig.log_object(Vec::new())] {
+        rig.apply(log_object).unwrap();
     }
     assert_eq!(rig.apply(Command::WriteOff), Err(Rejection::NothingLost));
-    let blobs = |rig: &Rig| Vec::from_iter(rig.state.feed.since(1).unwrap().iter().map(|it| it.item.head().unwrap().0));
-    let (before, view, epoch) = (blobs(&rig), rig.view(), rig.state.groups.epoch());
+    let blobs =
+        |rig: &Rig| Vec::from_iter(rig.state.ingest_log.since(1).unwrap().iter().map(|it| it.item.head().unwrap().0));
+    let (before, view, epoch) = (blobs(&rig), rig.view(), rig.state.host_partitions.epoch());
     rig.lose(before[0]);
     assert_eq!(rig.apply(Command::WriteOff), Ok(Reply::WrittenOff(0)));
-    assert_eq!((blobs(&rig), rig.view(), rig.state.groups.epoch()), (before.clone(), view, epoch));
-    assert_eq!([before[0], before[1]].map(|blob| rig.state.feed.is_written_off(blob)), [true, false]);
+    assert_eq!((blobs(&rig), rig.view(), rig.state.host_partitions.epoch()), (before.clone(), view, epoch));
+    assert_eq!([before[0], before[1]].map(|blob| rig.state.ingest_log.is_written_off(blob)), [true, false]);
     assert_eq!(rig.apply(Command::WriteOff), Err(Rejection::NothingLost));
 }
 
@@ -44,47 +45,66 @@ fn writing_off_a_pack_disturbs_no_seat_and_no_other_entry() {
 fn nothing_is_written_off_while_its_holder_is_only_down() {
     let mut rig = Rig::with_nodes(2);
     rig.checkpoint(1, Vec::new());
-    let pack = rig.pack(Vec::new());
-    rig.apply(pack).unwrap();
+    let log_object = rig.log_object(Vec::new());
+    rig.apply(log_object).unwrap();
     rig.run(1800, &[2], |_| {});
     assert_eq!((rig.workers(), rig.apply(Command::WriteOff)), (vec![2], Err(Rejection::NothingLost)));
 }
 
 #[test]
-fn writing_off_a_checkpoint_touches_only_its_groups() {
+fn writing_off_a_checkpoint_touches_only_its_host_partitions() {
     let mut rig = Rig::with_nodes(2);
     let [lost, _] = [1, 2].map(|node| rig.checkpoint(node, Vec::new()));
     rig.lose(lost);
     rig.apply(Command::WriteOff).unwrap();
-    let first = rig.seat(1).unwrap();
+    let first = rig.worker_id(1).unwrap();
     assert!(
-        rig.state.groups.iter().all(|(_, it)| matches!(it.resume.start, Start::Loss { .. }) == (it.owner == first))
+        rig.state
+            .host_partitions
+            .iter()
+            .all(|(_, it)| matches!(it.resume.start, Start::Loss { .. }) == (it.owner == first))
     );
 }
 
 /// As after an override, when the agents have stopped and no account is left of what they shipped.
 /// Node 1 commits a checkpoint and no later one, as if its hosts could not be loaded.
 fn commit_with(rig: &mut Rig, change: impl FnOnce(&mut Progress)) -> Result<BlobId, Rejection> {
-    let (seat, end, blob) = (rig.seat(1).unwrap(), rig.state.feed.end(), rig.blob());
-    let groups = rig.state.groups.iter().map(|(group, it)| (group, it.tenure, Default::default())).collect();
-    let mut progress =
-        Progress { packs_position: end, receipts_position: end, oldest_position: end, groups, ..Progress::default() };
+    let (worker_id, end, blob) = (rig.worker_id(1).unwrap(), rig.state.ingest_log.end(), rig.blob());
+    let host_partitions = rig
+        .state
+        .host_partitions
+        .iter()
+        .map(|(host_partition, it)| (host_partition, it.tenure, Default::default()))
+        .collect();
+    let mut progress = Progress {
+        log_objects_position: end,
+        receipts_position: end,
+        oldest_position: end,
+        host_partitions,
+        ..Progress::default()
+    };
     change(&mut progress);
-    rig.apply(Command::Checkpoint { seat, number: rig.at.index, blob: blob.clone(), progress, keeps: Vec::new() })?;
+    rig.apply(Command::Checkpoint {
+        worker_id,
+        number: rig.at.index,
+        blob: blob.clone(),
+        progress,
+        keeps: Vec::new(),
+    })?;
     Ok(blob.id)
 }
 
 fn pass(rig: &mut Rig, seconds: i64) {
     for _ in 0..4 * seconds {
         rig.at.time_ns += SECOND_NS / 4;
-        let pack = rig.pack(Vec::new());
-        rig.apply(pack).unwrap();
+        let log_object = rig.log_object(Vec::new());
+        rig.apply(log_object).unwrap();
     }
 }
 
 #[test]
-fn a_lost_checkpoint_is_waited_for_ten_minutes_by_the_groups_whose_spans_it_may_hold() {
-    let [holding, other] = ["a", "b"].map(|host| Group::of(host.into()));
+fn a_lost_checkpoint_is_waited_for_ten_minutes_by_the_host_partitions_whose_spans_it_may_hold() {
+    let [holding, other] = ["a", "b"].map(|host| HostPartition::of(host.into()));
     for holds_spans_of in [Some(vec![holding]), None] {
         let (mut rig, is_known) = (Rig::with_nodes(1), holds_spans_of.is_some());
         rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
@@ -92,7 +112,8 @@ fn a_lost_checkpoint_is_waited_for_ten_minutes_by_the_groups_whose_spans_it_may_
         rig.lose(blob);
         let mut wait_after = |seconds| {
             pass(&mut rig, seconds);
-            [holding, other].map(|it| matches!(rig.state.groups.get(it).resume.start, Start::Checkpoint { .. }))
+            [holding, other]
+                .map(|it| matches!(rig.state.host_partitions.get(it).resume.start, Start::Checkpoint { .. }))
         };
         assert_eq!(
             [30, 30, 480, 120].map(&mut wait_after),
@@ -102,11 +123,11 @@ fn a_lost_checkpoint_is_waited_for_ten_minutes_by_the_groups_whose_spans_it_may_
 }
 
 #[test]
-fn dormant_books_are_kept_while_a_checkpoint_names_them_and_are_lost_with_it() {
+fn dormant_host_states_are_kept_while_a_checkpoint_names_them_and_are_lost_with_it() {
     let mut rig = Rig::with_nodes(1);
     let commit_new = |rig: &mut Rig| {
         let new = rig.blob();
-        let dormant = Some(DormantBooks { blob: new.id, head_start: 0, head_end: 1 });
+        let dormant = Some(DormantHostStates { blob: new.id, head_start: 0, head_end: 1 });
         commit_with(rig, |it| (it.dormant, it.new_dormant) = (dormant, Some(new))).unwrap();
         pass(rig, 2);
         dormant
@@ -119,16 +140,17 @@ fn dormant_books_are_kept_while_a_checkpoint_names_them_and_are_lost_with_it() {
     assert_eq!(commit_with(&mut rig, |it| it.dormant = first), Err(Rejection::Conflict));
     rig.lose(second.unwrap().blob);
     rig.apply(Command::WriteOff).unwrap();
-    assert!(rig.state.groups.iter().all(|(_, it)| matches!(it.resume.start, Start::Loss { .. })));
+    assert!(rig.state.host_partitions.iter().all(|(_, it)| matches!(it.resume.start, Start::Loss { .. })));
 }
 
 #[test]
 fn lost_traces_stay_counted_though_their_hosts_accounts_are_lost_too() {
     let mut rig = Rig::with_nodes(1);
-    let (seat, epoch, blobs) = (rig.seat(1).unwrap(), rig.state.groups.epoch(), [rig.blob(), rig.blob()]);
+    let (worker_id, epoch, blobs) =
+        (rig.worker_id(1).unwrap(), rig.state.host_partitions.epoch(), [rig.blob(), rig.blob()]);
     let segment = |(blob, spans)| (blob, SegmentSummary { spans, ..SegmentSummary::default() });
     let (segments, receipt) = (blobs.clone().into_iter().zip([30, 70]).map(segment).collect(), rig.blob());
-    rig.apply(Command::Seal(Seal { seat, epoch, number: 0, segments, spans: 100, receipt, head: 0..1 })).unwrap();
+    rig.apply(Command::Seal(Seal { worker_id, epoch, number: 0, segments, spans: 100, receipt, head: 0..1 })).unwrap();
     rig.run(400, &[1], |_| {});
     for blob in [blobs[0].id, rig.checkpoint(1, Vec::new())] {
         rig.lose(blob);
@@ -147,8 +169,8 @@ fn a_restore_gives_up_no_blob_however_long_it_takes() {
     let mut rig = Rig::with_nodes(2);
     rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
     rig.run(2000, &[1, 2], |_| {});
-    let pack = rig.pack(Vec::new());
-    rig.apply(pack).unwrap();
+    let log_object = rig.log_object(Vec::new());
+    rig.apply(log_object).unwrap();
     rig.state.begin_restore(1, Vec::new());
     let lacking = |rig: &Rig| Vec::from_iter(rig.state.blobs.lost(BlobId::default()));
     let in_backup = lacking(&rig);
@@ -166,9 +188,10 @@ fn a_trace_that_was_not_yet_shown_at_a_backup_is_restored_with_its_stamp() {
     let mut stamps_ns = Vec::new();
     let [original, restored] = [false, true].map(|is_restored| {
         let mut rig = Rig::with_nodes(1);
-        let (seat, epoch) = (rig.seat(1).unwrap(), rig.state.groups.epoch());
+        let (worker_id, epoch) = (rig.worker_id(1).unwrap(), rig.state.host_partitions.epoch());
         let (segments, receipt) = (vec![(rig.blob(), SegmentSummary::default())], rig.blob());
-        rig.apply(Command::Seal(Seal { seat, epoch, number: 0, segments, spans: 0, receipt, head: 0..1 })).unwrap();
+        rig.apply(Command::Seal(Seal { worker_id, epoch, number: 0, segments, spans: 0, receipt, head: 0..1 }))
+            .unwrap();
         if is_restored {
             rig.state.publish_as_before(&stamps_ns);
             rig.state.begin_restore(1, Vec::new());

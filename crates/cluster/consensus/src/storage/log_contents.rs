@@ -8,7 +8,7 @@ use reqpath_platform::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::frames;
-use crate::types::{Commands, Entry, Identity, LogId, Membership, Seat, Vote};
+use crate::types::{Commands, Entry, Identity, LogId, MemberInfo, Membership, Vote};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -28,7 +28,7 @@ pub(crate) enum Record {
 pub(crate) enum FirstPayload {
     Blank,
     Normal { time_ns: i64, commands: Vec<Bytes> },
-    Membership(openraft::Membership<NodeId, Seat>),
+    Membership(openraft::Membership<NodeId, MemberInfo>),
 }
 
 impl FirstPayload {

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use super::{RETRY_PAUSE, SNAPSHOT_PATH, frames};
 use crate::clock::Clock;
-use crate::state::{Applied, Books, Image, Kind};
+use crate::state::{Applied, Bookkeeping, Image, Kind};
 use crate::types::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types, encode, entry_bytes};
 
 /// A snapshot is due when the entries since the last weigh about as much as it or this, so the cost per entry is constant.
@@ -52,12 +52,12 @@ impl Recipe {
     fn cook(self, kind: Kind) -> io::Result<Snapshot> {
         let mut image = self.snapshot.map_or(Ok(kind.empty()), |snapshot| kind.decode(&snapshot.snapshot))?;
         self.since.iter().try_for_each(|entry| image.apply(entry).map(drop))?;
-        Ok(Snapshot { meta: meta_of(&image.books), snapshot: image.encode() })
+        Ok(Snapshot { meta: meta_of(&image.bookkeeping), snapshot: image.encode() })
     }
 }
 
-fn meta_of(books: &Books) -> SnapshotMeta {
-    SnapshotMeta { last_log_id: books.last, last_membership: books.membership.clone() }
+fn meta_of(bookkeeping: &Bookkeeping) -> SnapshotMeta {
+    SnapshotMeta { last_log_id: bookkeeping.last, last_membership: bookkeeping.membership.clone() }
 }
 
 pub(super) fn snapshot_in(file: Bytes, ticket: u64) -> Option<Bytes> {
@@ -121,7 +121,7 @@ impl Machine {
         if let Some(snapshot) = snapshot {
             self.switch_to(self.decode(snapshot.clone()).await?, Some(snapshot));
         }
-        Ok(self.read(|image| image.books.last))
+        Ok(self.read(|image| image.bookkeeping.last))
     }
 
     /// Makes a backup's state this node's first, durably.
@@ -143,7 +143,7 @@ impl Machine {
     }
 
     fn switch_to(&self, image: Image, snapshot: Option<Bytes>) {
-        let snapshot = snapshot.map(|snapshot| Snapshot { meta: meta_of(&image.books), snapshot });
+        let snapshot = snapshot.map(|snapshot| Snapshot { meta: meta_of(&image.bookkeeping), snapshot });
         *self.0.recipe.lock() = Recipe { snapshot, since: Vec::new() };
         let old = std::mem::replace(&mut *self.0.live.write(), image);
         self.0.platform.machine.spawn_compute(Box::new(move || drop(old)));
@@ -151,7 +151,7 @@ impl Machine {
     }
 
     fn announce(&self) {
-        let (applied, last) = self.read(|image| (image.books.applied, image.books.last));
+        let (applied, last) = self.read(|image| (image.bookkeeping.applied, image.bookkeeping.last));
         let known = *self.0.applied.borrow();
         if applied != known {
             if applied.ahead_ns != known.ahead_ns {
@@ -196,7 +196,7 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
-        Ok(self.read(|image| (image.books.last, image.books.membership.clone())))
+        Ok(self.read(|image| (image.bookkeeping.last, image.bookkeeping.membership.clone())))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>

@@ -25,8 +25,8 @@ fn founding_survives_a_power_loss_at_any_moment() {
             let mut rig = Rig::stopped(world, 3);
             (0..3).for_each(|node| rig.start(node));
             for _ in 0..4 {
-                sleep(rig.world.dice.duration(SECOND / 1000..=SECOND / 4)).await;
-                let node = rig.world.dice.below(3);
+                sleep(rig.world.rng.duration(SECOND / 1000..=SECOND / 4)).await;
+                let node = rig.world.rng.below(3);
                 rig.stop(node);
                 rig.start(node);
             }
@@ -54,7 +54,7 @@ fn the_voters_follow_the_clusters_size_as_it_grows_and_shrinks() {
         }
         for _ in 1..6 {
             let running = Vec::from_iter(rig.replicas.keys().copied());
-            let leaving = rig.replicas.remove(&running[rig.world.dice.below(running.len())]).unwrap();
+            let leaving = rig.replicas.remove(&running[rig.world.rng.below(running.len())]).unwrap();
             rig.replicas.values().next().unwrap().remove(leaving.id()).await.unwrap();
             expect(&rig).await;
             sleep(2 * SECOND).await;

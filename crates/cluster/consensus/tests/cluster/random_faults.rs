@@ -36,11 +36,11 @@ impl Storm {
         }
     }
 
-    fn strike(&mut self) {
-        let (dice, nodes) = (self.rig.world.dice.clone(), self.rig.hosts.len());
-        let node = self.rig.leader().filter(|_| dice.chance(0.5)).unwrap_or_else(|| dice.below(nodes));
+    fn injected_fault(&mut self) {
+        let (rng, nodes) = (self.rig.world.rng.clone(), self.rig.hosts.len());
+        let node = self.rig.leader().filter(|_| rng.chance(0.5)).unwrap_or_else(|| rng.below(nodes));
         let host = self.rig.hosts[node].clone();
-        match dice.below(16) {
+        match rng.below(16) {
             0 => self.stop(node),
             1 => self.rig.start(node),
             2 => {
@@ -49,7 +49,7 @@ impl Storm {
             }
             3 => (0..nodes).for_each(|node| self.stop(node)),
             4 => host.process().pause(),
-            5 => host.disk.stall(dice.duration(SECOND..=5 * SECOND)),
+            5 => host.disk.stall(rng.duration(SECOND..=5 * SECOND)),
             6 => host.disk.set_full(true),
             7 => host.disk.set_failing(true),
             8 => self.mend(),
@@ -60,28 +60,28 @@ impl Storm {
 
     fn harm_network(&self, node: usize) {
         let Rig { world, hosts, .. } = &self.rig;
-        let (here, there) = (&hosts[node].address, &hosts[world.dice.below(hosts.len())].address);
-        match world.dice.below(8) {
+        let (here, there) = (&hosts[node].address, &hosts[world.rng.below(hosts.len())].address);
+        match world.rng.below(8) {
             0 | 1 => self.rig.isolate(node),
             2 => world.network.cut(here, there),
             3 => world.network.cut_one_way(there, here),
-            4 => world.network.flap(here, there, world.dice.duration(SECOND / 10..=2 * SECOND)),
+            4 => world.network.flap(here, there, world.rng.duration(SECOND / 10..=2 * SECOND)),
             5 => world.network.set_loss(0.1),
-            6 => world.network.slow_down(here, world.dice.duration(SECOND / 20..=SECOND / 2)),
-            _ => world.network.set_delay(Duration::ZERO..=world.dice.duration(SECOND / 100..=SECOND / 2)),
+            6 => world.network.slow_down(here, world.rng.duration(SECOND / 20..=SECOND / 2)),
+            _ => world.network.set_delay(Duration::ZERO..=world.rng.duration(SECOND / 100..=SECOND / 2)),
         }
     }
 
     fn forget(&mut self, node: usize) {
         self.may_forget = false;
         self.stop(node);
-        let (dice, disk, copies) = (&self.rig.world.dice, &self.rig.hosts[node].disk, &self.old_disks[node]);
+        let (rng, disk, copies) = (&self.rig.world.rng, &self.rig.hosts[node].disk, &self.old_disks[node]);
         let paths = disk.paths();
-        match dice.below(6) {
+        match rng.below(6) {
             0 => disk.restore(DiskImage::default()),
-            1 => disk.corrupt(&paths[dice.below(paths.len())]),
-            2 => disk.truncate(&paths[dice.below(paths.len())]),
-            _ => disk.restore(copies[dice.below(copies.len())].clone()),
+            1 => disk.corrupt(&paths[rng.below(paths.len())]),
+            2 => disk.truncate(&paths[rng.below(paths.len())]),
+            _ => disk.restore(copies[rng.below(copies.len())].clone()),
         }
         self.rig.start(node);
     }
@@ -102,9 +102,9 @@ impl Storm {
         self.may_forget = true;
         for _ in 0..FAULTS_PER_ROUND {
             self.keep_copies();
-            self.strike();
-            let dice = &self.rig.world.dice;
-            sleep(dice.duration(Duration::ZERO..=[SECOND / 20, SECOND, 3 * SECOND, 12 * SECOND][dice.below(4)])).await;
+            self.injected_fault();
+            let rng = &self.rig.world.rng;
+            sleep(rng.duration(Duration::ZERO..=[SECOND / 20, SECOND, 3 * SECOND, 12 * SECOND][rng.below(4)])).await;
         }
         self.mend();
         self.rig.settle().await;
@@ -116,7 +116,7 @@ impl Storm {
 /// Returns the final list.
 fn weather(seed: u64, keeps_power: bool) -> Vec<u64> {
     run(seed, async |world| {
-        let nodes = [1, 2, 3, 3, 3, 3, 4, 5, 6][world.dice.below(9)];
+        let nodes = [1, 2, 3, 3, 3, 3, 4, 5, 6][world.rng.below(9)];
         let mut storm = Storm {
             rig: Rig::stopped(world, nodes),
             old_disks: vec![Vec::new(); nodes],

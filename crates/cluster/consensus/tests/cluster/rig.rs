@@ -141,15 +141,15 @@ impl Rig {
             });
         }
         for is_writer in [true, false] {
-            let (replica, checker, dice) = (replica.clone(), self.checker.clone(), self.world.dice.clone());
+            let (replica, checker, rng) = (replica.clone(), self.checker.clone(), self.world.rng.clone());
             process.spawn(async move {
                 loop {
                     if is_writer {
-                        checker.write(&replica, dice.random()).await;
+                        checker.write(&replica, rng.random()).await;
                     } else {
                         checker.read(&replica, 20).await;
                     }
-                    sleep(dice.duration(Duration::ZERO..=SECOND / 5)).await;
+                    sleep(rng.duration(Duration::ZERO..=SECOND / 5)).await;
                 }
             });
         }
@@ -195,7 +195,7 @@ impl Rig {
 
     /// Whether a node commits a command within a second.
     pub async fn commits(&self, node: usize) -> bool {
-        self.checker.write(&self.replicas[&node], self.world.dice.random()).await.is_some()
+        self.checker.write(&self.replicas[&node], self.world.rng.random()).await.is_some()
     }
 
     pub async fn wait_until(&self, what: &str, limit: Duration, holds: impl AsyncFn(&Self) -> bool) -> Duration {

@@ -102,7 +102,7 @@ fn one_wrong_clock_moves_nothing() {
                 sleep(2 * SECOND).await;
                 rig.settle().await;
                 for replica in rig.replicas.values() {
-                    let stamp_ns = rig.checker.write(replica, rig.world.dice.random()).await.unwrap().time_ns;
+                    let stamp_ns = rig.checker.write(replica, rig.world.rng.random()).await.unwrap().time_ns;
                     assert!((stamp_ns - rig.world.now_ns()).abs() < 50_000_000);
                     assert!((replica.now_ns() - rig.world.now_ns()).abs() < 5_000_000);
                 }
@@ -129,7 +129,7 @@ fn cluster_time_runs_on_when_the_clocks_are_set_back_and_after_a_restart_from_sn
             rig.settle().await;
             // Enough for several snapshots.
             for _ in 0..20 {
-                rig.replicas[&0].propose((rig.world.dice.random(), crate::rig::noise(100_000))).await.unwrap();
+                rig.replicas[&0].propose((rig.world.rng.random(), crate::rig::noise(100_000))).await.unwrap();
                 sleep(SECOND / 4).await;
             }
             for replica in rig.replicas.values() {

@@ -11,13 +11,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Capacity, Dice};
+use super::{Capacity, SharedRng};
 use crate::Disk;
 
 const CAPACITY_BYTES: u64 = 100 << 30;
 
 pub struct SimDisk {
-    dice: Dice,
+    rng: SharedRng,
     /// Is charged for the work on what is read.
     capacity: Arc<Capacity>,
     state: Mutex<State>,
@@ -45,7 +45,7 @@ struct File {
 }
 
 impl SimDisk {
-    pub(super) fn new(dice: Dice, capacity: Arc<Capacity>) -> Self {
+    pub(super) fn new(rng: SharedRng, capacity: Arc<Capacity>) -> Self {
         let state = State {
             image: DiskImage::default(),
             ghosts: BTreeMap::new(),
@@ -54,7 +54,7 @@ impl SimDisk {
             full: false,
             failing: false,
         };
-        Self { dice, capacity, state: Mutex::new(state) }
+        Self { rng, capacity, state: Mutex::new(state) }
     }
 
     /// How long each operation takes; up to 2 ms until set.
@@ -94,7 +94,7 @@ impl SimDisk {
 
     /// Flips one bit of a file, if it has any.
     pub fn corrupt(&self, path: &str) {
-        self.damage(path, |bytes, at| bytes[at] ^= 1 << self.dice.below(8));
+        self.damage(path, |bytes, at| bytes[at] ^= 1 << self.rng.below(8));
     }
 
     /// Cuts a file short, synced or not.
@@ -104,7 +104,7 @@ impl SimDisk {
 
     fn damage(&self, path: &str, harm: impl FnOnce(&mut Vec<u8>, usize)) {
         if let Some(file) = self.state.lock().image.0.get_mut(path).filter(|file| !file.bytes.is_empty()) {
-            let at = self.dice.below(file.bytes.len());
+            let at = self.rng.below(file.bytes.len());
             harm(&mut file.bytes, at);
             file.synced = file.synced.map(|synced| synced.min(file.bytes.len()));
         }
@@ -112,13 +112,13 @@ impl SimDisk {
 
     pub(super) fn lose_power(&self) {
         let State { image: DiskImage(files), ghosts, .. } = &mut *self.state.lock();
-        files.retain(|_, file| file.synced.is_some() || self.dice.chance(0.5));
-        for (path, ghost) in std::mem::take(ghosts).into_iter().filter(|_| self.dice.chance(0.5)) {
+        files.retain(|_, file| file.synced.is_some() || self.rng.chance(0.5));
+        for (path, ghost) in std::mem::take(ghosts).into_iter().filter(|_| self.rng.chance(0.5)) {
             files.entry(path).or_insert(ghost);
         }
         for file in files.values_mut() {
             let synced = file.synced.unwrap_or(0);
-            let torn = if self.dice.chance(0.5) { 0 } else { self.dice.below(file.bytes.len() - synced + 1) };
+            let torn = if self.rng.chance(0.5) { 0 } else { self.rng.below(file.bytes.len() - synced + 1) };
             file.bytes.truncate(synced + torn);
             file.synced = Some(file.bytes.len());
         }
@@ -128,9 +128,9 @@ impl SimDisk {
     async fn operate<T>(&self, operation: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
         let (latency, stalled_until) = {
             let state = self.state.lock();
-            (self.dice.duration(state.latency.clone()), state.stalled_until)
+            (self.rng.duration(state.latency.clone()), state.stalled_until)
         };
-        let is_early = self.dice.chance(0.5) && stalled_until <= Instant::now();
+        let is_early = self.rng.chance(0.5) && stalled_until <= Instant::now();
         if !is_early {
             sleep_until(stalled_until.max(Instant::now()) + latency).await;
         }
@@ -169,7 +169,7 @@ impl Disk for SimDisk {
 
     async fn append(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.operate(|state| {
-            let fits = if state.full { self.dice.below(bytes.len().max(1)) } else { bytes.len() };
+            let fits = if state.full { self.rng.below(bytes.len().max(1)) } else { bytes.len() };
             state.image.0.entry(path.to_owned()).or_default().bytes.extend_from_slice(&bytes[..fits]);
             state.check_room()
         })

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Capacity, Dice, Process, SimDisk, World};
+use super::{Capacity, Process, SharedRng, SimDisk, World};
 use crate::{Machine, Platform, Uptime};
 
 /// A machine. Its disk and its clock outlast its processes.
@@ -19,7 +19,7 @@ pub struct Host {
 
 struct SimMachine {
     world: World,
-    dice: Dice,
+    rng: SharedRng,
     capacity: Arc<Capacity>,
     clock_error_ns: AtomicI64,
     boots: AtomicU64,
@@ -31,12 +31,12 @@ impl Host {
         let process = Process::default();
         process.kill();
         let (capacity, (clock_error_ns, boots, memory)) = (world.network.links.of(address), Default::default());
-        let [dice, disk_dice] = ["node", "disk"].map(|part| world.streams.named(format!("{part} {address}")));
+        let [rng, disk_rng] = ["node", "disk"].map(|part| world.streams.named(format!("{part} {address}")));
         Self {
             address: address.to_owned(),
-            disk: Arc::new(SimDisk::new(disk_dice, capacity.clone())),
+            disk: Arc::new(SimDisk::new(disk_rng, capacity.clone())),
             capacity: capacity.clone(),
-            machine: Arc::new(SimMachine { world, dice, capacity, clock_error_ns, boots, memory }),
+            machine: Arc::new(SimMachine { world, rng, capacity, clock_error_ns, boots, memory }),
             process: Mutex::new(process),
         }
     }
@@ -78,7 +78,7 @@ impl Machine for SimMachine {
     }
 
     fn random(&self) -> u64 {
-        self.dice.random()
+        self.rng.random()
     }
 
     fn remember(&self, key: u64, note: &[u8]) {

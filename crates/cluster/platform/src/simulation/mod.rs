@@ -25,7 +25,7 @@ pub use host::Host;
 pub use network::SimNetwork;
 pub(crate) use process::Owned;
 pub use process::Process;
-pub use random::{Dice, Streams};
+pub use random::{SharedRng, Streams};
 
 /// The true time at the start of every run: 2027-01-01.
 const START_NS: i64 = 1_798_761_600_000_000_000;
@@ -42,8 +42,8 @@ pub fn run<F: Future>(seed: u64, test: impl FnOnce(World) -> F) -> F::Output {
         .expect("a runtime starts");
     runtime.block_on(async {
         let streams = Streams::new(seed);
-        let (network, dice) = (Arc::new(SimNetwork::new(streams.clone())), streams.named("script"));
-        let world = World { network, dice, streams, start: Instant::now() };
+        let (network, rng) = (Arc::new(SimNetwork::new(streams.clone())), streams.named("script"));
+        let world = World { network, rng, streams, start: Instant::now() };
         let _closing = CloseNetwork(world.network.clone());
         watch.over(test(world)).await
     })
@@ -62,7 +62,7 @@ impl Drop for CloseNetwork {
 pub struct World {
     pub network: Arc<SimNetwork>,
     /// The test's own stream, for its faults. No link, disk or node draws from it.
-    pub dice: Dice,
+    pub rng: SharedRng,
     /// For draws whose number depends on the code under test, such as one for each retry.
     pub streams: Streams,
     start: Instant,

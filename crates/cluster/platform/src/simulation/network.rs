@@ -139,13 +139,13 @@ impl SimNetwork {
 
     /// How long a message sent now takes, unless it is lost.
     fn transit(&self, from: &str, to: &str, service: Service) -> Option<Duration> {
-        let dice = self.streams.named(format!("link {from} {to} {service:?}"));
+        let rng = self.streams.named(format!("link {from} {to} {service:?}"));
         let faults = self.faults.lock();
         let cut = faults.cuts.get(&(from.to_owned(), to.to_owned()));
         let is_cut = cut.is_some_and(|cut| (cut.since.elapsed().as_nanos() / cut.flap.as_nanos()).is_multiple_of(2));
         let extra: Duration = [from, to].iter().filter_map(|address| faults.slow.get(*address)).sum();
-        let delay = dice.duration(faults.delay.clone().unwrap_or(USUAL_DELAY));
-        (!is_cut && !dice.chance(faults.loss)).then_some(delay + extra)
+        let delay = rng.duration(faults.delay.clone().unwrap_or(USUAL_DELAY));
+        (!is_cut && !rng.chance(faults.loss)).then_some(delay + extra)
     }
 
     async fn round_trip(

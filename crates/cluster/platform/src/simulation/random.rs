@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 #[derive(Clone)]
 pub struct Streams {
     seed: u64,
-    by_name: Arc<Mutex<BTreeMap<String, Dice>>>,
+    by_name: Arc<Mutex<BTreeMap<String, SharedRng>>>,
 }
 
 impl Streams {
@@ -23,10 +23,10 @@ impl Streams {
     }
 
     /// The stream goes on where the last user of its name left it.
-    pub fn named(&self, name: impl Into<String>) -> Dice {
+    pub fn named(&self, name: impl Into<String>) -> SharedRng {
         let start = |name: &String| {
             let seed = xxh3_64_with_seed(name.as_bytes(), self.seed);
-            Dice(Arc::new(Mutex::new(SmallRng::seed_from_u64(seed))))
+            SharedRng(Arc::new(Mutex::new(SmallRng::seed_from_u64(seed))))
         };
         self.by_name.lock().entry(name.into()).or_insert_with_key(start).clone()
     }
@@ -34,9 +34,9 @@ impl Streams {
 
 /// One random stream, which its clones share.
 #[derive(Clone)]
-pub struct Dice(Arc<Mutex<SmallRng>>);
+pub struct SharedRng(Arc<Mutex<SmallRng>>);
 
-impl Dice {
+impl SharedRng {
     pub fn random(&self) -> u64 {
         self.0.lock().random()
     }

@@ -52,8 +52,8 @@ pub(super) fn check(record: &Record, breaches: &mut Breaches) {
         let watermark_ns = batch.watermark_ns.map(|ns| record.agents[&host].true_ns(ns));
         conducts.entry(host).or_insert(Conduct(Vec::new())).0.extend(watermark_ns.map(|ns| (batch, ns)));
     }
-    // One namesake can be prompt while another is silent.
-    conducts.retain(|host, _| !record.agents[host].has_namesakes);
+    // One clashing agent can be prompt while another is silent.
+    conducts.retain(|host, _| !record.agents[host].has_name_clash);
     conducts.values_mut().for_each(|conduct| conduct.0.sort_by_key(|(batch, _)| batch.acknowledged_ns));
     check_reasons(record, &conducts, breaches);
     check_states(record, &conducts, breaches);

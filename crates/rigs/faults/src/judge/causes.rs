@@ -51,7 +51,7 @@ mod tests {
     fn a_new_matcher_takes_no_detached_call_for_sure_background_work() {
         let mut breaches = Breaches::default();
         for seed in [16, 45, 65] {
-            let (_, history) = Scenario { strikes: Vec::new(), ..Scenario::drawn(seed) }.run().unwrap();
+            let (_, history) = Scenario { injected_faults: Vec::new(), ..Scenario::drawn(seed) }.run().unwrap();
             check(&history.record(), 0, &mut breaches);
         }
         assert_eq!(breaches, Breaches::default());

@@ -29,15 +29,15 @@ impl Rig {
     }
 
     pub(super) async fn restart_agent(&self, agent: usize, clock_step_ns: i64) {
-        let down_for = self.world.dice.duration(SECOND / 10..=SECOND);
-        // Half are reboots. Another throw of the dice would change every seed's later faults.
+        let down_for = self.world.rng.duration(SECOND / 10..=SECOND);
+        // Half are reboots. Another draw would change every seed's later faults.
         let keeps_uptime = down_for.as_millis().is_multiple_of(2);
         self.befall(agent, Mishap { down_for, disk: None, forgets_open_spans: true, keeps_uptime, clock_step_ns })
             .await;
     }
 
     pub async fn cut_agent(&self, agent: usize) {
-        self.cut_agent_for(agent, self.world.dice.duration(5 * SECOND..=10 * SECOND)).await;
+        self.cut_agent_for(agent, self.world.rng.duration(5 * SECOND..=10 * SECOND)).await;
     }
 
     pub async fn cut_agent_for(&self, agent: usize, lasting: Duration) {
@@ -47,12 +47,12 @@ impl Rig {
     pub async fn restart_agent_often(&self, agent: usize, lasting: Duration) {
         for _ in 0..=lasting.as_secs() / 2 {
             self.restart_agent(agent, 0).await;
-            sleep(self.world.dice.duration(SECOND / 2..=2 * SECOND)).await;
+            sleep(self.world.rng.duration(SECOND / 2..=2 * SECOND)).await;
         }
     }
 
     pub(super) async fn step_agents_clock(&self, agent: usize) {
-        let by_ms = [-3_600_000, -20_000, -2000, -200, 200, 2000, 20_000, 3_600_000][self.world.dice.below(8)];
+        let by_ms = [-3_600_000, -20_000, -2000, -200, 200, 2000, 20_000, 3_600_000][self.world.rng.below(8)];
         self.restart_agent(agent, by_ms * MILLISECOND_NS).await;
     }
 
@@ -63,7 +63,7 @@ impl Rig {
             (Name::new(&format!("former-{name}")), self.history.record().agents[&name].addresses.clone());
         let config = ShipperConfig {
             clock: Arc::new(move || world.now_ns()),
-            seed: self.world.dice.random(),
+            seed: self.world.rng.random(),
             ..ShipperConfig::new(host, self.cluster.urls())
         };
         let shipper =

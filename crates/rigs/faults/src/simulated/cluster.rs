@@ -61,7 +61,7 @@ pub(super) struct Running {
 impl Cluster {
     pub(super) async fn found(world: World, scenario: &Scenario) -> Result<Arc<Self>> {
         let addresses: Vec<_> = (1..=scenario.nodes + scenario.spares()).map(|it| format!("node-{it}")).collect();
-        let pager = Arc::new(Pager { world: world.clone(), letters: Mutex::default() });
+        let pager = Arc::new(Pager { world: world.clone(), messages: Mutex::default() });
         let holders = scenario.nodes - usize::from(scenario.has_witness);
         let is_witness = |place| (holders..scenario.nodes).contains(&place);
         let zone_at = |place| {
@@ -140,7 +140,7 @@ impl Cluster {
     /// The network can only be healed as a whole, so the faults that go on are then put back.
     pub async fn harm_network(&self, lasting: Duration, fault: impl Fn(&SimNetwork) + Send + 'static) {
         fault(&self.world.network);
-        let key = self.world.dice.random();
+        let key = self.world.rng.random();
         self.network_faults.lock().insert(key, Box::new(fault));
         tokio::time::sleep(lasting).await;
         self.world.network.heal();
@@ -314,8 +314,8 @@ fn run_program(
                 }
             };
             if let Some(pager) = pager.clone() {
-                let oversight = oversee_on(Handle::current(), pager, node.traces.clone(), node.health.clone());
-                tasks.spawn(owned(oversight.map(|never| match never {})));
+                let alerting = oversee_on(Handle::current(), pager, node.traces.clone(), node.health.clone());
+                tasks.spawn(owned(alerting.map(|never| match never {})));
             }
             running.lock().node = Some(Arc::new(node));
             tasks.join_next().await

@@ -35,9 +35,9 @@ pub(super) struct Door {
 impl Server {
     /// Runs a request inside the node's process, so that it pauses and dies with it.
     pub(super) async fn serve<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Result<T> {
-        let dice = self.world.streams.named(format!("clients of {}", self.host.address));
+        let rng = self.world.streams.named(format!("clients of {}", self.host.address));
         let exchange = async {
-            sleep(dice.duration(Duration::ZERO..=TRANSIT_MAX)).await;
+            sleep(rng.duration(Duration::ZERO..=TRANSIT_MAX)).await;
             if self.door.lock().loses_requests {
                 std::future::pending::<()>().await;
             }
@@ -45,10 +45,10 @@ impl Server {
             self.host.process().spawn(async move { drop(done.send(work.await)) });
             let answer = answer.await;
             let door = *self.door.lock();
-            if !door.has_power || dice.chance(door.answer_loss) {
+            if !door.has_power || rng.chance(door.answer_loss) {
                 std::future::pending::<()>().await;
             }
-            sleep(dice.duration(Duration::ZERO..=TRANSIT_MAX)).await;
+            sleep(rng.duration(Duration::ZERO..=TRANSIT_MAX)).await;
             answer.context("the connection was reset")
         };
         timeout(4 * READ_LIMIT, exchange).await?
@@ -124,9 +124,9 @@ pub(super) struct Wire(pub Arc<Cluster>);
 impl Transport for Wire {
     async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String> {
         let server = self.0.servers.iter().find(|server| server.config.url == url).expect("agents list only nodes");
-        let dice = self.0.world.streams.named(format!("copies from {}", shipment.host));
-        if dice.chance(server.door.lock().copying) {
-            let delay = dice.duration(Duration::ZERO..=[SECOND / 10, COPY_DELAY_MAX][dice.below(2)]);
+        let rng = self.0.world.streams.named(format!("copies from {}", shipment.host));
+        if rng.chance(server.door.lock().copying) {
+            let delay = rng.duration(Duration::ZERO..=[SECOND / 10, COPY_DELAY_MAX][rng.below(2)]);
             let (cluster, copy) = (self.0.clone(), shipment.clone());
             tokio::spawn(async move {
                 sleep(delay).await;

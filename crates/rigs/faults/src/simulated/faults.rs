@@ -99,7 +99,8 @@ pub enum Fault {
     /// No agent reaches a node.
     AllAgentsCut,
     /// One of the agents that share a name reaches no node.
-    NamesakeCut,
+    #[serde(rename = "NamesakeCut")]
+    ClashingAgentCut,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -113,8 +114,8 @@ pub(super) enum Sort {
     Singular,
     /// Only seeds from [`Scenario::TROUBLED_FROM`](super::Scenario::TROUBLED_FROM) draw these, on top of the others.
     OfAgents,
-    /// Each seed from [`Scenario::ORDEALS_FROM`](super::Scenario::ORDEALS_FROM) has one.
-    Ordeal,
+    /// Each seed from [`Scenario::OPERATOR_SCENARIOS_FROM`](super::Scenario::OPERATOR_SCENARIOS_FROM) has one.
+    OperatorScenario,
     /// Each seed from [`Scenario::STRAINED_FROM`](super::Scenario::STRAINED_FROM) has one or two.
     Strain,
     /// Seeds from [`Scenario::OVERLOADED_FROM`](super::Scenario::OVERLOADED_FROM) have it while their other faults strike.
@@ -136,7 +137,7 @@ impl Fault {
             _ if self < Fault::CorruptBlobs => Sort::Restart,
             _ if self < Fault::AgentCut => Sort::Singular,
             _ if self < Fault::GrowthThenOverride => Sort::OfAgents,
-            _ if self < Fault::StallAtALoss => Sort::Ordeal,
+            _ if self < Fault::StallAtALoss => Sort::OperatorScenario,
             _ if self < Fault::StarvedLinkers => Sort::Strain,
             _ if self < Fault::BacklogThenWriteOff => Sort::Backdrop,
             _ if self < Fault::AllAgentsCut => Sort::Recovery,
@@ -152,7 +153,7 @@ pub enum Aim {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Strike {
+pub struct InjectedFault {
     pub fault: Fault,
     pub aim: Aim,
     /// From the start of the traffic.
@@ -164,14 +165,14 @@ pub struct Strike {
     pub lasting: Duration,
 }
 
-impl Strike {
+impl InjectedFault {
     /// Aimed at the leader, between a write and its commit.
     pub fn at_worst(fault: Fault, at: Duration, lasting: Duration) -> Self {
-        Strike { fault, aim: Aim::Leader, at, mid_commit: true, lasting }
+        InjectedFault { fault, aim: Aim::Leader, at, mid_commit: true, lasting }
     }
 }
 
-/// The cluster as it was a little before a strike.
+/// The cluster as it was a little before a injected fault.
 struct Before {
     disks: Vec<DiskImage>,
     agent: usize,
@@ -181,22 +182,22 @@ struct Before {
 
 impl Rig {
     /// Returns once the fault is over.
-    pub async fn strike(&self, strike: &Strike) -> Result<()> {
-        sleep(strike.at.saturating_sub(LEAD_TIME)).await;
+    pub async fn injected_fault(&self, injected_fault: &InjectedFault) -> Result<()> {
+        sleep(injected_fault.at.saturating_sub(LEAD_TIME)).await;
         let before = self.look_back();
-        sleep(strike.at.min(LEAD_TIME)).await;
-        let target = self.aim(strike.aim);
-        if strike.mid_commit {
+        sleep(injected_fault.at.min(LEAD_TIME)).await;
+        let target = self.aim(injected_fault.aim);
+        if injected_fault.mid_commit {
             let (tripwire, tripped) = oneshot::channel();
             target.dials.lock().tripwires.push(tripwire);
             let _ = timeout(SECOND, tripped).await;
-            if self.world.dice.chance(0.5) {
-                sleep(self.world.dice.duration(MILLISECOND..=8 * MILLISECOND)).await;
+            if self.world.rng.chance(0.5) {
+                sleep(self.world.rng.duration(MILLISECOND..=8 * MILLISECOND)).await;
             }
         }
-        tracing::info!(fault = ?strike.fault, target = target.host.address, "strikes");
-        self.inflict(strike.fault, strike.lasting, target, before).await?;
-        tracing::info!(fault = ?strike.fault, target = target.host.address, "is over");
+        tracing::info!(fault = ?injected_fault.fault, target = target.host.address, "strikes");
+        self.inflict(injected_fault.fault, injected_fault.lasting, target, before).await?;
+        tracing::info!(fault = ?injected_fault.fault, target = target.host.address, "is over");
         Ok(())
     }
 
@@ -206,7 +207,7 @@ impl Rig {
     }
 
     fn look_back(&self) -> Before {
-        let (servers, agent) = (&self.cluster.servers, self.world.dice.below(self.fleet.agents.len()));
+        let (servers, agent) = (&self.cluster.servers, self.world.rng.below(self.fleet.agents.len()));
         Before {
             disks: servers.iter().map(|server| server.host.disk.image()).collect(),
             agent,
@@ -226,11 +227,11 @@ impl Rig {
     fn other_than<'a>(&'a self, server: &'a Server) -> &'a Server {
         let mut others = self.cluster.in_service();
         others.retain(|other| !std::ptr::eq(*other, server));
-        others.get(self.world.dice.below(others.len().max(1))).copied().unwrap_or(server)
+        others.get(self.world.rng.below(others.len().max(1))).copied().unwrap_or(server)
     }
 
     async fn inflict(&self, fault: Fault, lasting: Duration, target: &Server, before: Before) -> Result<()> {
-        let (dice, disk) = (&self.world.dice, &target.host.disk);
+        let (rng, disk) = (&self.world.rng, &target.host.disk);
         let process = target.host.process();
         match fault {
             Fault::Kill => during(lasting, || target.kill(), || target.release()).await,
@@ -242,7 +243,7 @@ impl Rig {
             }
             Fault::Lost => target.lose_power(),
             Fault::RestartAll => {
-                let cycle = |server| power_cycle(server, dice.duration(Duration::ZERO..=lasting), None);
+                let cycle = |server| power_cycle(server, rng.duration(Duration::ZERO..=lasting), None);
                 futures::future::join_all(self.cluster.in_service().into_iter().map(cycle)).await;
             }
             Fault::Pause => during(lasting, || process.pause(), || process.resume()).await,
@@ -254,7 +255,7 @@ impl Rig {
             Fault::TruncatedBlobs => self.damage_blobs(disk, SimDisk::truncate, lasting).await,
             Fault::Overload => self.overload(&before.blob_bytes_written, lasting).await,
             Fault::ClockJump => {
-                let by_ns = [-3600, -20, -2, 2, 20, 400 * 86_400][dice.below(6)] * SECOND_NS;
+                let by_ns = [-3600, -20, -2, 2, 20, 400 * 86_400][rng.below(6)] * SECOND_NS;
                 switch(lasting, |on| target.jump_clock(if on { by_ns } else { -by_ns })).await;
             }
             Fault::AgentCrash => self.crash_agent(before.agent, lasting, None).await,
@@ -274,10 +275,10 @@ impl Rig {
             Fault::StallAtALoss => self.stall_at_a_loss(target, lasting).await,
             Fault::SlowAcrossZones => self.slow_down_across_zones(target, lasting).await,
             Fault::StarvedProcessors => self.starve_processors(None, lasting).await,
-            Fault::StarvedLinkers => self.starve_linkers(0.3 + self.world.dice.below(5) as f64 / 10.0, lasting).await,
+            Fault::StarvedLinkers => self.starve_linkers(0.3 + self.world.rng.below(5) as f64 / 10.0, lasting).await,
             Fault::FleetCut => self.cut_fleet(lasting).await,
             Fault::AllAgentsCut => switch(lasting, |on| self.fleet.uplink.set_cut(on)).await,
-            Fault::NamesakeCut => self.cut_namesake(lasting).await,
+            Fault::ClashingAgentCut => self.cut_clashing_agent(lasting).await,
             Fault::Resends => switch(lasting, |on| self.set_resending(if on { 0.3 } else { 0.0 })).await,
             Fault::Unplugged => {
                 let door = switch(lasting, |on| target.door.lock().loses_requests = on);
@@ -301,7 +302,7 @@ impl Rig {
         };
         let (here, peers) =
             (target.host.address.clone(), Vec::from_iter(peers.iter().map(|it| it.host.address.clone())));
-        let period = self.world.dice.duration(SECOND / 10..=3 * SECOND);
+        let period = self.world.rng.duration(SECOND / 10..=3 * SECOND);
         let cut = move |network: &SimNetwork| {
             peers.iter().for_each(|peer| match fault {
                 Fault::Deaf => network.cut_one_way(peer, &here),
@@ -315,9 +316,9 @@ impl Rig {
 
     /// Its processor, its disk or its network, or all three.
     async fn slow_down(&self, target: &Server, lasting: Duration) {
-        let (dice, parts) = (&self.world.dice, self.world.dice.below(4));
+        let (rng, parts) = (&self.world.rng, self.world.rng.below(4));
         let delay =
-            |part, most| if parts == part || parts == 3 { dice.duration(most / 10..=most) } else { Duration::ZERO };
+            |part, most| if parts == part || parts == 3 { rng.duration(most / 10..=most) } else { Duration::ZERO };
         let (compute, disk, network) = (delay(0, 2 * SECOND), delay(1, SECOND / 2), delay(2, SECOND / 3));
         target.slow_compute(compute);
         target.host.disk.set_latency(Duration::ZERO..=disk + 2 * MILLISECOND);
@@ -329,10 +330,10 @@ impl Rig {
 
     /// A third of the blobs on one disk, again every two seconds.
     async fn damage_blobs(&self, disk: &SimDisk, damage: fn(&SimDisk, &str), lasting: Duration) {
-        let dice = self.world.streams.named("damaged blobs");
+        let rng = self.world.streams.named("damaged blobs");
         for _ in 0..=lasting.as_secs() / 2 {
             let blobs = disk.paths().into_iter().filter(|path| path.starts_with(BLOB_FOLDER));
-            blobs.filter(|_| dice.chance(0.33)).for_each(|path| damage(disk, &path));
+            blobs.filter(|_| rng.chance(0.33)).for_each(|path| damage(disk, &path));
             sleep(2 * SECOND).await;
         }
     }

@@ -18,7 +18,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
 use super::door::Wire;
-use super::namesakes::Namesakes;
+use super::name_clash::NameClash;
 use super::{Cluster, SECOND, Scenario, Uplink};
 use crate::History;
 
@@ -44,7 +44,7 @@ pub struct Fleet {
     batches: Mutex<BTreeMap<Name, UnboundedSender<Handover>>>,
     pub agents: Vec<(Arc<Host>, UnboundedSender<Mishap>)>,
     pub uplink: Uplink,
-    pub(super) namesakes: Namesakes,
+    pub(super) name_clash: NameClash,
     /// No agent stops meanwhile, though the mesh has ended.
     pub(super) is_needed: AtomicBool,
 }
@@ -77,13 +77,13 @@ impl Fleet {
     ) -> (Self, impl Future + use<>) {
         let uplink = Uplink::new(Wire(cluster.clone()));
         let (batches, agents, is_needed) = Default::default();
-        let namesakes = Namesakes::choose(mesh, scenario);
-        let mut fleet = Fleet { history: history.clone(), batches, agents, uplink, namesakes, is_needed };
+        let name_clash = NameClash::choose(mesh, scenario);
+        let mut fleet = Fleet { history: history.clone(), batches, agents, uplink, name_clash, is_needed };
         let (mut running, mut addresses) = (Vec::new(), mesh.addresses());
         for host in mesh.hosts() {
-            let name = fleet.namesakes.name(host.name);
+            let name = fleet.name_clash.name(host.name);
             if name != host.name {
-                history.note_namesake(host.name, name);
+                history.note_clashing_agent(host.name, name);
             }
             let agent = Agent {
                 host: reqpath_sim::Host { name, ..host },
@@ -111,12 +111,12 @@ impl Fleet {
         while !mesh.is_finished() {
             sleep(FEED_STEP).await;
             let mut step = mesh.advance(self.history.now_ns());
-            self.namesakes.rename_truth(&mut step.truth);
+            self.name_clash.rename_truth(&mut step.truth);
             self.history.learn(&mut step, &mesh);
             let batches = self.batches.lock();
             for mut handover in step.handovers {
                 let agent = &batches[&handover.batch.host];
-                self.namesakes.rename_batch(&mut handover.batch);
+                self.name_clash.rename_batch(&mut handover.batch);
                 agent.send(handover).expect("agents outlast the mesh");
             }
         }

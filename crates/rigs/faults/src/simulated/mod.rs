@@ -6,9 +6,9 @@ mod door;
 mod faults;
 mod fleet;
 mod hardware;
-mod namesakes;
+mod name_clash;
 mod operator;
-mod ordeals;
+mod operator_scenarios;
 mod pager;
 mod pinned;
 mod recoveries;
@@ -30,7 +30,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use cluster::{Cluster, Server};
-pub use faults::{Aim, Fault, Strike};
+pub use faults::{Aim, Fault, InjectedFault};
 pub use fleet::{Fleet, Mishap};
 pub use pager::Pager;
 pub use scenario::{Limits, Scenario};
@@ -60,7 +60,7 @@ impl Scenario {
         self.run_with(async |_| Ok(()))
     }
 
-    /// Runs `script` beside the traffic and the strikes.
+    /// Runs `script` beside the traffic and the injected faults.
     pub fn run_with(&self, script: impl AsyncFnOnce(&Rig) -> Result<()> + Send) -> Result<(Verdict, History)> {
         self.simulate(async |world| self.play(world, script).await)
     }
@@ -85,8 +85,9 @@ impl Scenario {
         let rig = Rig { world, cluster, fleet, history, reads_begin_again: Notify::new() };
 
         let disturb = async {
-            let strikes = try_join_all(self.strikes.iter().map(|strike| rig.strike(strike)));
-            futures::try_join!(strikes, script(&rig), rig.fleet.feed(mesh).map(Ok))?;
+            let injected_faults =
+                try_join_all(self.injected_faults.iter().map(|injected_fault| rig.injected_fault(injected_fault)));
+            futures::try_join!(injected_faults, script(&rig), rig.fleet.feed(mesh).map(Ok))?;
             rig.settle().await
         };
         let recovery = tokio::select! {
@@ -119,8 +120,8 @@ impl Rig {
         eventually("the end of shipping", SETTLE_LIMIT, async || self.fleet.check_finished()).await?;
         let servers = self.cluster.servers.iter().filter(|server| server.is_in_service());
         let audits = servers.map(|server| {
-            let dice = self.world.streams.named(format!("audits of {}", server.host.address));
-            eventually("an audit", SETTLE_LIMIT, async move || audit(&self.history, server, dice.random()).await)
+            let rng = self.world.streams.named(format!("audits of {}", server.host.address));
+            eventually("an audit", SETTLE_LIMIT, async move || audit(&self.history, server, rng.random()).await)
         });
         try_join_all(audits).await.map(drop)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use reqpath_api::{Courier, Letter};
+use reqpath_api::{Courier, Message};
 use reqpath_platform::simulation::World;
 use tokio::time::sleep;
 
@@ -15,15 +15,15 @@ const ANSWER_TIME: Duration = Duration::from_millis(100);
 pub struct Pager {
     pub(super) world: World,
     /// Each with the time of its arrival.
-    pub letters: Mutex<Vec<(i64, Letter)>>,
+    pub messages: Mutex<Vec<(i64, Message)>>,
 }
 
 #[async_trait]
 impl Courier for Pager {
-    async fn deliver(&self, letter: Letter) -> Result<(), String> {
+    async fn deliver(&self, message: Message) -> Result<(), String> {
         let is_refused =
-            letter.url.ends_with(&format!("/refuses-{}", letter.body["status"].as_str().unwrap_or_default()));
-        self.letters.lock().push((self.world.now_ns(), letter));
+            message.url.ends_with(&format!("/refuses-{}", message.body["status"].as_str().unwrap_or_default()));
+        self.messages.lock().push((self.world.now_ns(), message));
         sleep(ANSWER_TIME).await;
         if is_refused { Err("it answered 400".into()) } else { Ok(()) }
     }

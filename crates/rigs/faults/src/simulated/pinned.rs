@@ -7,7 +7,7 @@ use reqpath_sim::Window;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-use super::{Scenario, Strike};
+use super::{InjectedFault, Scenario};
 
 /// All that a seed can draw. The file holds only what differs from [`Scenario::calm`].
 #[derive(Serialize, Deserialize)]
@@ -15,7 +15,8 @@ use super::{Scenario, Strike};
 struct Settings {
     nodes: usize,
     zones: Option<usize>,
-    namesakes: usize,
+    #[serde(rename = "namesakes")]
+    name_clash: usize,
     retention: Retention,
     spool_bytes_max: u64,
     traffic_seed: u64,
@@ -28,7 +29,8 @@ struct Settings {
     agents_far_behind: bool,
     many_long_requests: bool,
     long_detached_calls: bool,
-    strikes: Vec<Strike>,
+    #[serde(rename = "strikes")]
+    injected_faults: Vec<InjectedFault>,
 }
 
 impl Settings {
@@ -37,7 +39,7 @@ impl Settings {
         Settings {
             nodes: scenario.nodes,
             zones: scenario.zones,
-            namesakes: scenario.namesakes,
+            name_clash: scenario.name_clash,
             retention: scenario.retention.clone(),
             spool_bytes_max: scenario.spool_bytes_max,
             traffic_seed: options.seed,
@@ -50,14 +52,14 @@ impl Settings {
             agents_far_behind: mesh.contains("late_s = 30"),
             many_long_requests: !mesh.contains("users_per_s = 0.1"),
             long_detached_calls: mesh.contains("wait_ms = [4000"),
-            strikes: scenario.strikes.clone(),
+            injected_faults: scenario.injected_faults.clone(),
         }
     }
 
     fn into_scenario(self, seed: u64) -> Scenario {
-        let Settings { nodes, zones, namesakes, retention, spool_bytes_max, strikes, .. } = self;
+        let Settings { nodes, zones, name_clash, retention, spool_bytes_max, injected_faults, .. } = self;
         let mut scenario =
-            Scenario { nodes, zones, namesakes, retention, spool_bytes_max, strikes, ..Scenario::calm(seed) };
+            Scenario { nodes, zones, name_clash, retention, spool_bytes_max, injected_faults, ..Scenario::calm(seed) };
         scenario.options.seed = self.traffic_seed;
         scenario.options.seconds = self.seconds;
         scenario.options.load = self.load;
@@ -113,8 +115,8 @@ impl Scenario {
         let calm = table_of(&Scenario::calm(self.seed));
         let changes = table_of(self).into_iter().filter(|(key, value)| calm.get(key) != Some(value));
         let lines = changes.map(|(key, value)| match value {
-            Value::Array(strikes) if key == "strikes" => {
-                format!("{key} = [\n{}]\n", String::from_iter(strikes.iter().map(|it| format!("  {it},\n"))))
+            Value::Array(injected_faults) if key == "strikes" => {
+                format!("{key} = [\n{}]\n", String::from_iter(injected_faults.iter().map(|it| format!("  {it},\n"))))
             }
             value => format!("{key} = {value}\n"),
         });
@@ -129,8 +131,9 @@ mod tests {
     #[test]
     fn an_entry_holds_all_that_its_seed_drew() {
         let describe = |it: &Scenario| {
-            let cluster = (it.nodes, it.zones, it.limits, &it.retention, it.spool_bytes_max, it.namesakes, it.oversees);
-            format!("{cluster:?} {:?} {:?} {}", it.options, it.strikes, it.workload.text())
+            let cluster =
+                (it.nodes, it.zones, it.limits, &it.retention, it.spool_bytes_max, it.name_clash, it.oversees);
+            format!("{cluster:?} {:?} {:?} {}", it.options, it.injected_faults, it.workload.text())
         };
         let families = [0, 1, 10, 20, 30, 50, 90].map(|millions| millions * 1_000_000);
         for seed in families.into_iter().flat_map(|first| first..first + 40) {

@@ -27,11 +27,11 @@ impl Rig {
     /// The copy of an agent's disk is from before its backlog was overtaken, or from just after.
     pub(super) async fn revert_amid_a_backlog(&self, agent: usize, away: Duration) -> Result<()> {
         let copy = async {
-            sleep(self.world.dice.duration(away / 2..=away + 3 * MEASURING_TIME)).await;
+            sleep(self.world.rng.duration(away / 2..=away + 3 * MEASURING_TIME)).await;
             self.fleet.agents[agent].0.disk.image()
         };
         let (overtaken, copy) = futures::join!(self.overtake_after(away), copy);
-        sleep(self.world.dice.duration(Duration::ZERO..=4 * SECOND)).await;
+        sleep(self.world.rng.duration(Duration::ZERO..=4 * SECOND)).await;
         self.crash_agent(agent, SECOND, Some(copy)).await;
         overtaken
     }
@@ -49,7 +49,7 @@ impl Rig {
         self.fleet.uplink.set_cut(false);
         let has_overtaken = async || self.fleet.uplink.has_carried_a_present().then_some(()).context("none has");
         eventually("an agent to overtake its backlog", SETTLE_LIMIT, has_overtaken).await?;
-        sleep(self.world.dice.duration(Duration::ZERO..=3 * SECOND)).await;
+        sleep(self.world.rng.duration(Duration::ZERO..=3 * SECOND)).await;
         Ok(())
     }
 

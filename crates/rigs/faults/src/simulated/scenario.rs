@@ -12,7 +12,7 @@ use strum::VariantArray;
 
 use super::Fault::*;
 use super::faults::Sort::{self, *};
-use super::{Aim, Fault, SECOND, Strike};
+use super::{Aim, Fault, InjectedFault, SECOND};
 use crate::Kept;
 
 /// What each node can take in a second, in bytes and in units of work. [`Capacity`](reqpath_platform::simulation::Capacity) has the model.
@@ -36,8 +36,8 @@ pub struct Scenario {
     pub retention: Retention,
     pub spool_bytes_max: u64,
     /// So many machines' agents run under one name.
-    pub namesakes: usize,
-    pub strikes: Vec<Strike>,
+    pub name_clash: usize,
+    pub injected_faults: Vec<InjectedFault>,
     /// The leader judges incidents and sends notices.
     pub oversees: bool,
     /// Causes, dates, periods of loss and warnings are judged too.
@@ -47,13 +47,13 @@ pub struct Scenario {
 impl Scenario {
     /// Seeds from here on add faults of agents and long requests to what they would otherwise draw.
     pub const TROUBLED_FROM: u64 = 1_000_000;
-    /// Seeds from here on draw an operator's ordeal instead.
-    pub const ORDEALS_FROM: u64 = 10_000_000;
+    /// Seeds from here on draw an operator's scenario instead.
+    pub const OPERATOR_SCENARIOS_FROM: u64 = 10_000_000;
     /// Seeds from here on draw a stall, a slow node, an overload or a backlog instead, and other faults as it ends.
     pub const STRAINED_FROM: u64 = 20_000_000;
     /// Seeds from here on draw as troubled ones do, and strike during an overload.
     pub const OVERLOADED_FROM: u64 = 30_000_000;
-    /// Seeds from here on draw a cut of all agents, namesakes or long detached calls, while hosts change owners.
+    /// Seeds from here on draw a cut of all agents, clashing agents or long detached calls, while hosts change owners.
     pub const PARTING_FROM: u64 = 50_000_000;
     /// Seeds from here on draw a write-off or a revert amid a backlog, or a long restore.
     pub const RECOVERIES_FROM: u64 = 90_000_000;
@@ -72,8 +72,8 @@ impl Scenario {
             options,
             retention,
             spool_bytes_max: 256 << 20,
-            namesakes: 0,
-            strikes: Vec::new(),
+            name_clash: 0,
+            injected_faults: Vec::new(),
             oversees: false,
             is_judged_exactly: false,
         }
@@ -95,27 +95,29 @@ impl Scenario {
         if seed >= Self::STRAINED_FROM {
             return Scenario::draw_strain(seed, random);
         }
-        if seed >= Self::ORDEALS_FROM {
-            return Scenario::draw_ordeal(seed, random);
+        if seed >= Self::OPERATOR_SCENARIOS_FROM {
+            return Scenario::draw_operator_scenario(seed, random);
         }
         // A pause has two turns.
         let all = [of_sort(Passing), vec![Pause], of_sort(Restart), of_sort(Singular)].concat();
         let (fault, turn) = (all[seed as usize % all.len()], seed as usize / all.len());
-        let mut strikes = vec![Strike {
+        let mut injected_faults = vec![InjectedFault {
             aim: [Aim::Leader, Aim::Follower][turn % 2],
             mid_commit: turn % 4 < 2,
-            ..draw_strike(fault, 16 * SECOND, random)
+            ..draw_injected_fault(fault, 16 * SECOND, random)
         }];
         let nodes =
             *[3, 3, 3, 3, 4, 5, 6, 1, 2][..if fault.sort() == Singular { 7 } else { 9 }].choose(random).unwrap();
-        let near = strikes[0].at;
+        let near = injected_faults[0].at;
         for _ in 0..random.random_range(0..=4) {
             let fault = *[all.clone(), of_sort(Restart)].concat().choose(random).unwrap();
-            if (nodes >= 3 || fault.sort() != Singular) && strikes.iter().all(|other| go_together(fault, other.fault)) {
-                strikes.push(draw_strike(fault, near, random));
+            if (nodes >= 3 || fault.sort() != Singular)
+                && injected_faults.iter().all(|other| go_together(fault, other.fault))
+            {
+                injected_faults.push(draw_injected_fault(fault, near, random));
             }
         }
-        let mut scenario = Scenario { nodes, strikes, ..Scenario::calm(seed) };
+        let mut scenario = Scenario { nodes, injected_faults, ..Scenario::calm(seed) };
         scenario.draw_settings(random);
         if seed >= Self::TROUBLED_FROM {
             scenario.draw_troubles(random);
@@ -124,16 +126,23 @@ impl Scenario {
     }
 
     /// No agent dies or loses its spool, since only an agent's own count tells of what the cluster has forgotten.
-    fn draw_ordeal(seed: u64, random: &mut SmallRng) -> Self {
-        let ordeals = of_sort(Ordeal);
-        let (fault, at) = (ordeals[seed as usize % ordeals.len()], random.random_range(3 * SECOND..=20 * SECOND));
+    fn draw_operator_scenario(seed: u64, random: &mut SmallRng) -> Self {
+        let operator_scenarios = of_sort(OperatorScenario);
+        let (fault, at) = (
+            operator_scenarios[seed as usize % operator_scenarios.len()],
+            random.random_range(3 * SECOND..=20 * SECOND),
+        );
         let lasting = *[SECOND / 10, SECOND, 3 * SECOND, 8 * SECOND].choose(random).unwrap();
-        let mut strikes = vec![Strike { at, lasting, ..draw_strike(fault, at, random) }];
+        let mut injected_faults = vec![InjectedFault { at, lasting, ..draw_injected_fault(fault, at, random) }];
         if random.random() {
-            strikes.push(draw_strike(*[Resends, Resends, LossyNetwork].choose(random).unwrap(), at, random));
+            injected_faults.push(draw_injected_fault(
+                *[Resends, Resends, LossyNetwork].choose(random).unwrap(),
+                at,
+                random,
+            ));
         }
         let nodes = *[1, 2, 3, 3, 3, 4, 5].choose(random).unwrap();
-        let mut scenario = Scenario { nodes, strikes, ..Scenario::calm(seed) };
+        let mut scenario = Scenario { nodes, injected_faults, ..Scenario::calm(seed) };
         scenario.options.prompt_agents = random.random();
         scenario.options.seconds = Some(60.0);
         if fault == NewMembers {
@@ -145,8 +154,10 @@ impl Scenario {
     fn draw_recovery(seed: u64, random: &mut SmallRng) -> Self {
         let (all, at) = (of_sort(Recovery), random.random_range(8 * SECOND..=14 * SECOND));
         let lasting = random.random_range(14 * SECOND..=30 * SECOND);
-        let strikes = vec![Strike { at, lasting, ..draw_strike(all[seed as usize % all.len()], at, random) }];
-        let mut scenario = Scenario { nodes: *[2, 3, 3, 4].choose(random).unwrap(), strikes, ..Scenario::calm(seed) };
+        let injected_faults =
+            vec![InjectedFault { at, lasting, ..draw_injected_fault(all[seed as usize % all.len()], at, random) }];
+        let mut scenario =
+            Scenario { nodes: *[2, 3, 3, 4].choose(random).unwrap(), injected_faults, ..Scenario::calm(seed) };
         // What counts as a large backlog goes by this.
         scenario.spool_bytes_max = 1 << 20;
         scenario.options.prompt_agents = true;
@@ -158,13 +169,15 @@ impl Scenario {
         let strains = of_sort(Strain);
         let (fault, at) = (strains[seed as usize % strains.len()], random.random_range(8 * SECOND..=14 * SECOND));
         let lasting = random.random_range(8 * SECOND..=36 * SECOND);
-        let mut strikes = vec![Strike { at, lasting, ..draw_strike(fault, at, random) }];
+        let mut injected_faults = vec![InjectedFault { at, lasting, ..draw_injected_fault(fault, at, random) }];
         let others = [of_sort(Passing), of_sort(Restart), of_sort(OfAgents), strains, vec![Kill, Pause]].concat();
         for _ in 0..random.random_range(0..=2) {
             let other = *others.choose(random).unwrap();
-            strikes.extend((other != fault).then(|| draw_strike(other, at + lasting + 3 * SECOND, random)));
+            injected_faults
+                .extend((other != fault).then(|| draw_injected_fault(other, at + lasting + 3 * SECOND, random)));
         }
-        let mut scenario = Scenario { nodes: *[3, 3, 4, 5].choose(random).unwrap(), strikes, ..Scenario::calm(seed) };
+        let mut scenario =
+            Scenario { nodes: *[3, 3, 4, 5].choose(random).unwrap(), injected_faults, ..Scenario::calm(seed) };
         scenario.zones = (fault == SlowAcrossZones).then_some(3);
         scenario.options.prompt_agents = random.random();
         scenario.options.seconds = Some((at + lasting + 16 * SECOND).as_secs() as f64);
@@ -175,17 +188,17 @@ impl Scenario {
         let mut scenario = Scenario { nodes: *[3, 3, 4, 5].choose(random).unwrap(), ..Scenario::calm(seed) };
         let moves = [Kill, Pause, Drain, RestartAll, RollingRestart];
         let (fault, longest_s) =
-            [(AllAgentsCut, 75), (NamesakeCut, 40), (*moves.choose(random).unwrap(), 10)][seed as usize % 3];
+            [(AllAgentsCut, 75), (ClashingAgentCut, 40), (*moves.choose(random).unwrap(), 10)][seed as usize % 3];
         let (at, lasting) =
             (random.random_range(12 * SECOND..=20 * SECOND), random.random_range(SECOND..=longest_s * SECOND));
-        scenario.strikes.push(Strike { at, lasting, ..draw_strike(fault, at, random) });
+        scenario.injected_faults.push(InjectedFault { at, lasting, ..draw_injected_fault(fault, at, random) });
         for _ in 0..random.random_range(0..=2) {
             let (other, near) = (*moves.choose(random).unwrap(), random.random_range(at..=at + lasting));
-            if scenario.strikes.iter().all(|it| go_together(other, it.fault)) {
-                scenario.strikes.push(draw_strike(other, near, random));
+            if scenario.injected_faults.iter().all(|it| go_together(other, it.fault)) {
+                scenario.injected_faults.push(draw_injected_fault(other, near, random));
             }
         }
-        scenario.namesakes = if fault == NamesakeCut { random.random_range(2..=3) } else { 0 };
+        scenario.name_clash = if fault == ClashingAgentCut { random.random_range(2..=3) } else { 0 };
         if fault.sort() != Parting || random.random_bool(0.25) {
             scenario.set_long_detached_calls();
         }
@@ -202,8 +215,11 @@ impl Scenario {
     }
 
     fn overloaded(mut self) -> Self {
-        self.strikes.iter_mut().for_each(|strike| strike.at += 15 * SECOND);
-        self.strikes.push(Strike { mid_commit: false, ..Strike::at_worst(StarvedLinkers, 5 * SECOND, 42 * SECOND) });
+        self.injected_faults.iter_mut().for_each(|injected_fault| injected_fault.at += 15 * SECOND);
+        self.injected_faults.push(InjectedFault {
+            mid_commit: false,
+            ..InjectedFault::at_worst(StarvedLinkers, 5 * SECOND, 42 * SECOND)
+        });
         self.options.seconds = Some(60.0);
         self
     }
@@ -211,10 +227,14 @@ impl Scenario {
     fn draw_troubles(&mut self, random: &mut SmallRng) {
         // Faults of nodes make most traces late, and so would hide what is wrongly called complete.
         if random.random() {
-            self.strikes.clear();
+            self.injected_faults.clear();
         }
         for _ in 0..random.random_range(1..=3) {
-            self.strikes.push(draw_strike(*of_sort(OfAgents).choose(random).unwrap(), 16 * SECOND, random));
+            self.injected_faults.push(draw_injected_fault(
+                *of_sort(OfAgents).choose(random).unwrap(),
+                16 * SECOND,
+                random,
+            ));
         }
         if random.random() {
             self.set_many_long_requests();
@@ -222,17 +242,21 @@ impl Scenario {
         self.draw_stale_seals(random);
     }
 
-    /// A seal must be held up while a seat is lost for its fences to matter, which single faults very seldom do.
+    /// A seal must be held up while a worker is lost for its fences to matter, which single faults very seldom do.
     fn draw_stale_seals(&mut self, random: &mut SmallRng) {
         let at = random.random_range(6 * SECOND..=16 * SECOND);
-        let at_follower = |fault, at, lasting| Strike { aim: Aim::Follower, ..Strike::at_worst(fault, at, lasting) };
-        let strikes = match self.seed % 8 {
+        let at_follower =
+            |fault, at, lasting| InjectedFault { aim: Aim::Follower, ..InjectedFault::at_worst(fault, at, lasting) };
+        let injected_faults = match self.seed % 8 {
             0 => Vec::from_iter((0..5).map(|turn| at_follower(Pause, at / 2 + turn * 6 * SECOND, 3 * SECOND))),
-            4 => vec![Strike::at_worst(Overload, at, 12 * SECOND), at_follower(Kill, at + 2 * SECOND, 20 * SECOND)],
+            4 => vec![
+                InjectedFault::at_worst(Overload, at, 12 * SECOND),
+                at_follower(Kill, at + 2 * SECOND, 20 * SECOND),
+            ],
             _ => return,
         };
-        self.strikes.retain(|strike| strike.fault.spares_nodes());
-        self.strikes.extend(strikes);
+        self.injected_faults.retain(|injected_fault| injected_fault.fault.spares_nodes());
+        self.injected_faults.extend(injected_faults);
         self.nodes = 4;
     }
 
@@ -256,7 +280,9 @@ impl Scenario {
             _ => {}
         }
         // What nodes know of agents that say nothing, or nothing yet, must outlast the nodes.
-        if self.strikes.iter().any(|strike| strike.fault.sort() == Restart) && random.random_bool(0.6) {
+        if self.injected_faults.iter().any(|injected_fault| injected_fault.fault.sort() == Restart)
+            && random.random_bool(0.6)
+        {
             self.options.dead_agents = random.random_range(0..=3);
             self.options.prompt_agents = self.options.dead_agents > 0 && random.random();
             self.set_agents_far_behind();
@@ -269,10 +295,14 @@ impl Scenario {
     }
 
     pub(super) fn spares(&self) -> usize {
-        if self.strikes.iter().any(|strike| strike.fault.sort() == Ordeal) {
-            return super::ordeals::SPARES;
+        if self.injected_faults.iter().any(|injected_fault| injected_fault.fault.sort() == OperatorScenario) {
+            return super::operator_scenarios::SPARES;
         }
-        usize::from(self.strikes.iter().any(|strike| matches!(strike.fault, AddNode | Replace | LostAndReplaced)))
+        usize::from(
+            self.injected_faults
+                .iter()
+                .any(|injected_fault| matches!(injected_fault.fault, AddNode | Replace | LostAndReplaced)),
+        )
     }
 
     pub(super) fn kept(&self) -> Kept {
@@ -295,7 +325,7 @@ fn go_together(one: Fault, other: Fault) -> bool {
     !(one.sort() == Singular && other.sort() == Singular || strands(one, other) || strands(other, one))
 }
 
-fn draw_strike(fault: Fault, near: Duration, random: &mut SmallRng) -> Strike {
+fn draw_injected_fault(fault: Fault, near: Duration, random: &mut SmallRng) -> InjectedFault {
     let spread = *[SECOND / 5, 3 * SECOND, 14 * SECOND, 14 * SECOND].choose(random).unwrap();
     let lasting = match random.random_range(0..4) {
         0 if fault == Pause => 30 * SECOND,
@@ -303,7 +333,7 @@ fn draw_strike(fault: Fault, near: Duration, random: &mut SmallRng) -> Strike {
         1 => random.random_range(SECOND..=4 * SECOND),
         _ => random.random_range(4 * SECOND..=30 * SECOND),
     };
-    Strike {
+    InjectedFault {
         fault,
         aim: if random.random() { Aim::Leader } else { Aim::Follower },
         at: random.random_range(near.saturating_sub(spread)..=near + spread),
@@ -315,7 +345,7 @@ fn draw_strike(fault: Fault, near: Duration, random: &mut SmallRng) -> Strike {
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "seed {}, {} nodes", self.seed, self.nodes)?;
-        for Strike { fault, aim, at, mid_commit, lasting } in &self.strikes {
+        for InjectedFault { fault, aim, at, mid_commit, lasting } in &self.injected_faults {
             let moment = if *mid_commit { " mid-commit" } else { "" };
             write!(f, ", {fault:?} {aim:?}{moment} at {at:.1?} for {lasting:.1?}")?;
         }

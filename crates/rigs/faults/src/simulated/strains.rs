@@ -1,4 +1,4 @@
-//! The faults that break nothing, and leave work waiting: in a connection, on a node, in packs or in spools.
+//! The faults that break nothing, and leave work waiting: in a connection, on a node, in log objects or in spools.
 
 use std::time::Duration;
 
@@ -14,22 +14,22 @@ const MEASURING_TIME: Duration = Duration::from_secs(3);
 impl Rig {
     /// The connection is slow at first, so that its sender has learned to be patient.
     pub(super) async fn stall_at_a_loss(&self, victim: &Server, lasting: Duration) {
-        let (dice, mut others) = (&self.world.dice, self.cluster.in_service());
+        let (rng, mut others) = (&self.world.rng, self.cluster.in_service());
         others.retain(|other| !std::ptr::eq(*other, victim));
-        let first = dice.below(others.len().max(1));
+        let first = rng.below(others.len().max(1));
         others.rotate_left(first);
         let [sender, receiver, ..] = others[..] else { return };
         let stall = |delay| sender.dials.lock().stall = Some((receiver.host.address.clone(), delay));
         stall(750 * MILLISECOND);
         sleep(1200 * MILLISECOND).await;
-        stall(dice.duration(SECOND..=4 * SECOND));
+        stall(rng.duration(SECOND..=4 * SECOND));
         let stalled = during(2 * SECOND, || (), || sender.dials.lock().stall = None);
         futures::join!(stalled, during(lasting, || victim.kill(), || victim.release()));
     }
 
     pub(super) async fn slow_down_across_zones(&self, target: &Server, lasting: Duration) {
-        let one_way = self.world.dice.duration(10 * MILLISECOND..=40 * MILLISECOND);
-        target.slow_compute(self.world.dice.duration(SECOND / 5..=2 * SECOND));
+        let one_way = self.world.rng.duration(10 * MILLISECOND..=40 * MILLISECOND);
+        target.slow_compute(self.world.rng.duration(SECOND / 5..=2 * SECOND));
         self.cluster.harm_network(lasting, move |network| network.set_delay(one_way..=one_way + MILLISECOND)).await;
         target.slow_compute(Duration::ZERO);
     }
@@ -39,7 +39,7 @@ impl Rig {
         let capacities = || self.cluster.servers.iter().map(|server| &server.host.capacity);
         let before = Vec::from_iter(capacities().map(|capacity| capacity.usage().processed));
         sleep(MEASURING_TIME).await;
-        let share = share.unwrap_or_else(|| 0.5 + self.world.dice.below(5) as f64 / 10.0);
+        let share = share.unwrap_or_else(|| 0.5 + self.world.rng.below(5) as f64 / 10.0);
         for (capacity, before) in capacities().zip(before) {
             let work_per_second = (capacity.usage().processed - before) as f64 / MEASURING_TIME.as_secs_f64();
             capacity.limit_processor(Some(share * work_per_second.max(1e5)));
@@ -61,9 +61,9 @@ impl Rig {
     }
 
     pub(super) async fn cut_fleet(&self, lasting: Duration) {
-        let step = [1, 1, 2, 3][self.world.dice.below(4)];
+        let step = [1, 1, 2, 3][self.world.rng.below(4)];
         let cut = self.fleet.agents.iter().step_by(step).map(|(host, _)| {
-            let lasting = lasting + self.world.dice.duration(Duration::ZERO..=2 * SECOND);
+            let lasting = lasting + self.world.rng.duration(Duration::ZERO..=2 * SECOND);
             switch(lasting, |on| self.fleet.uplink.set_host_cut(Name::new(&host.address), on))
         });
         futures::future::join_all(cut).await;

@@ -93,18 +93,18 @@ async fn ship(cluster: Arc<Cluster>, urls: Urls, number: u32) {
     let (clock, period) = (world.clone(), Duration::from_nanos(BATCH_NS as u64));
     let config = ShipperConfig {
         clock: Arc::new(move || clock.now_ns()),
-        seed: world.dice.random(),
+        seed: world.rng.random(),
         ..ShipperConfig::new(host, urls)
     };
-    sleep(world.dice.duration(Duration::ZERO..=period)).await;
+    sleep(world.rng.duration(Duration::ZERO..=period)).await;
     let shipper = Shipper::start(config, Arc::new(Wire(cluster))).await.expect("a spool in memory opens");
     let address = std::net::Ipv4Addr::from_bits((10 << 24) + number).into();
     shipper.greet(vec![address]).await;
     loop {
         sleep(period).await;
         let now_ns = world.now_ns();
-        let request = world.dice.chance(BATCHES_WITH_A_SPAN).then(|| Span {
-            id: SpanId(world.dice.random()),
+        let request = world.rng.chance(BATCHES_WITH_A_SPAN).then(|| Span {
+            id: SpanId(world.rng.random()),
             ordinal: 0,
             instance: Instance::new(host, "web".into(), host),
             kind: Kind::Server,
@@ -113,7 +113,7 @@ async fn ship(cluster: Arc<Cluster>, urls: Urls, number: u32) {
             end_ns: Some(now_ns - MILLISECOND_NS),
             local: Endpoint::new(address, 80),
             peer: Endpoint::new([192, 0, 2, 1].into(), 40_000),
-            seq: world.dice.random() as u32,
+            seq: world.rng.random() as u32,
             status: 200,
             error: Some(false),
             opaque: false,

@@ -1,7 +1,7 @@
 //! Agents that are dead, or far behind. The judge fails a complete trace that takes their hosts for unmonitored.
 
 use reqpath_faults::History;
-use reqpath_faults::simulated::{Fault, Mishap, Rig, SECOND, Scenario, Server, Strike};
+use reqpath_faults::simulated::{Fault, InjectedFault, Mishap, Rig, SECOND, Scenario, Server};
 use reqpath_records::Trace;
 use tokio::time::sleep;
 
@@ -17,7 +17,7 @@ fn marked(history: &History, code: &str) -> Vec<Trace> {
 fn the_hosts_of_dead_agents_are_still_known_after_the_nodes_restart() {
     // The agents die in second 12, and the traffic ends in second 36.
     for (seed, fault) in [(41, Fault::RestartAll), (42, Fault::RollingRestart)] {
-        let mut scenario = prompt(seed, &[Strike::at_worst(fault, 22 * SECOND, SECOND)]);
+        let mut scenario = prompt(seed, &[InjectedFault::at_worst(fault, 22 * SECOND, SECOND)]);
         scenario.options.dead_agents = 3;
         let history = survive(&scenario).1;
         let began_ns = history.traces().iter().map(|trace| trace.root().start_ns).min().unwrap();
@@ -28,9 +28,9 @@ fn the_hosts_of_dead_agents_are_still_known_after_the_nodes_restart() {
 
 #[test]
 fn agents_that_are_far_behind_from_their_start_are_known_from_their_first_contact() {
-    let restart = Strike::at_worst(Fault::RestartAll, 5 * SECOND, SECOND);
-    for (seed, strikes) in [(43, vec![]), (44, vec![]), (45, vec![restart])] {
-        let mut scenario = Scenario { strikes, ..Scenario::calm(seed) };
+    let restart = InjectedFault::at_worst(Fault::RestartAll, 5 * SECOND, SECOND);
+    for (seed, injected_faults) in [(43, vec![]), (44, vec![]), (45, vec![restart])] {
+        let mut scenario = Scenario { injected_faults, ..Scenario::calm(seed) };
         scenario.set_agents_far_behind();
         let history = survive(&scenario).1;
         assert!(["agent_late", "agent_silent"].iter().any(|code| !marked(&history, code).is_empty()));
@@ -50,7 +50,7 @@ fn no_reason_blames_a_prompt_agent_beside_one_that_dies() {
 fn no_reason_names_an_agent_that_was_prompt_and_died_just_as_all_nodes_restarted() {
     // The agents die in second 12.
     for (seed, at) in (48..).zip([22, 23, 24, 25].map(|halves| halves * SECOND / 2)) {
-        let mut scenario = prompt(seed, &[Strike::at_worst(Fault::RestartAll, at, SECOND)]);
+        let mut scenario = prompt(seed, &[InjectedFault::at_worst(Fault::RestartAll, at, SECOND)]);
         scenario.options.dead_agents = 3;
         assert!(!marked(&survive(&scenario).1, "agent_silent").is_empty());
     }

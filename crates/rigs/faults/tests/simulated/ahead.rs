@@ -90,7 +90,7 @@ fn new_requests_are_in_time_from_three_seconds_after_a_cut() {
 }
 
 #[test]
-fn also_if_some_agents_return_after_a_slice_has_begun() {
+fn also_if_some_agents_return_after_a_live_window_has_begun() {
     let run = come_back(102, 5 * SECOND / 2, async |_| ());
     assert_in_time(&run, 3, 1);
     assert_whole(&run);
@@ -101,7 +101,7 @@ fn lost_nodes_and_repeated_shipments_meanwhile_leave_traces_whole() {
     let run = come_back(103, Duration::ZERO, async |rig| {
         sleep(6 * SECOND).await;
         rig.cluster.servers[1].kill();
-        rig.fleet.uplink.repeat_latest_if(|_| rig.world.dice.chance(0.1)).await;
+        rig.fleet.uplink.repeat_latest_if(|_| rig.world.rng.chance(0.1)).await;
         rig.cluster.servers.iter().step_by(2).for_each(Server::kill);
         rig.cluster.servers.iter().for_each(Server::release);
         rig.fleet.uplink.repeat_latest().await;
@@ -121,7 +121,7 @@ fn a_second_cut_meanwhile_leaves_the_present_in_time() {
     assert_in_time(&run, 24, 1);
 }
 
-/// A book keeps ordinals free for one backlog only.
+/// A host state keeps ordinals free for one backlog only.
 #[test]
 #[should_panic(expected = "new requests wait")]
 fn known_issue_a_long_second_cut_leaves_the_present_in_time_too() {

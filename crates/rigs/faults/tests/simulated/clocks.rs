@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use reqpath_catalog::State;
-use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Server, Strike};
+use reqpath_faults::simulated::{Fault, InjectedFault, Rig, SECOND, Scenario, Server};
 use reqpath_faults::{Reader, Verdict};
 use reqpath_records::SECOND_NS;
 use tokio::time::sleep;
@@ -40,7 +40,7 @@ fn costs_little(verdict: &Verdict) -> bool {
 
 #[test]
 fn a_period_of_loss_keeps_its_date_when_the_clocks_are_set_back() {
-    survive_with(&prompt(40, &[Strike::at_worst(Fault::AgentCrash, 5 * SECOND, 5 * SECOND)]), async |rig| {
+    survive_with(&prompt(40, &[InjectedFault::at_worst(Fault::AgentCrash, 5 * SECOND, 5 * SECOND)]), async |rig| {
         let losses = async || {
             anyhow::Ok(Vec::from_iter(rig.cluster.any().status().await?.agents.into_iter().flat_map(|it| it.losses)))
         };
@@ -56,7 +56,7 @@ fn a_period_of_loss_keeps_its_date_when_the_clocks_are_set_back() {
 
 #[test]
 fn so_does_the_step_of_a_hosts_clock() {
-    survive_with(&prompt(40, &[Strike::at_worst(Fault::AgentClockStep, 5 * SECOND, SECOND)]), async |rig| {
+    survive_with(&prompt(40, &[InjectedFault::at_worst(Fault::AgentClockStep, 5 * SECOND, SECOND)]), async |rig| {
         sleep(WARM).await;
         let before = rig.cluster.any().clock_steps_ns().await?;
         jump_all(rig, -120 * SECOND_NS);
@@ -70,7 +70,8 @@ fn so_does_the_step_of_a_hosts_clock() {
 #[test]
 fn clocks_that_are_set_back_cost_nothing_and_a_lost_node_is_still_replaced() {
     for (nodes, back_ns) in [(3, YEAR_NS), (3, 2 * SECOND_NS), (5, 20 * SECOND_NS), (3, 50 * YEAR_NS)] {
-        let scenario = Scenario { nodes, ..prompt(41, &[Strike::at_worst(Fault::Lost, WARM + 5 * SECOND, SECOND)]) };
+        let scenario =
+            Scenario { nodes, ..prompt(41, &[InjectedFault::at_worst(Fault::Lost, WARM + 5 * SECOND, SECOND)]) };
         let (verdict, _) = survive_with(&scenario, async |rig| {
             sleep(WARM).await;
             jump_all(rig, -back_ns);
@@ -85,7 +86,7 @@ fn clocks_that_are_set_back_cost_nothing_and_a_lost_node_is_still_replaced() {
 fn an_excursion_expires_nothing_and_outlasts_a_lost_node_or_a_restart() {
     for fault in [Fault::Lost, Fault::RestartAll] {
         for away_ns in [YEAR_NS, 20 * SECOND_NS, -3600 * SECOND_NS, -50 * YEAR_NS] {
-            let scenario = prompt(42, &[Strike::at_worst(fault, WARM + 3 * SECOND, SECOND)]);
+            let scenario = prompt(42, &[InjectedFault::at_worst(fault, WARM + 3 * SECOND, SECOND)]);
             let (_, history) = survive_with(&scenario, async |rig| {
                 for by_ns in [away_ns, -away_ns] {
                     sleep(WARM / 2).await;
@@ -201,13 +202,13 @@ fn what_agents_tell_a_follower_of_the_time_reaches_every_node() {
 #[test]
 fn the_promises_hold_when_a_shortened_outage_meets_any_other_faults() {
     let outlasts_a_restart =
-        |it: &Scenario| it.strikes.iter().all(|it| !matches!(it.fault, Fault::Lost | Fault::LostAndReplaced));
+        |it: &Scenario| it.injected_faults.iter().all(|it| !matches!(it.fault, Fault::Lost | Fault::LostAndReplaced));
     for scenario in (0..).map(Scenario::drawn).filter(outlasts_a_restart).take(8) {
         survive_with(&Scenario { retention: Default::default(), ..scenario }, async |rig| {
-            let dice = &rig.world.dice;
-            sleep(dice.duration(SECOND..=16 * SECOND)).await;
-            let (stop, outage) = ([Server::lose_power, Server::kill][dice.below(2)], dice.duration(SECOND..=2 * WARM));
-            stop_all(rig, stop, outage, dice.duration(Duration::ZERO..=outage).as_nanos() as i64).await;
+            let rng = &rig.world.rng;
+            sleep(rng.duration(SECOND..=16 * SECOND)).await;
+            let (stop, outage) = ([Server::lose_power, Server::kill][rng.below(2)], rng.duration(SECOND..=2 * WARM));
+            stop_all(rig, stop, outage, rng.duration(Duration::ZERO..=outage).as_nanos() as i64).await;
             Ok(())
         });
     }
@@ -223,10 +224,10 @@ fn the_promises_hold_when_an_excursion_meets_any_other_faults() {
         let scenario = Scenario { retention: Default::default(), ..scenario };
         survive_with(&scenario, async |rig| {
             for by_ns in [away_ns, -away_ns] {
-                sleep(rig.world.dice.duration(SECOND..=16 * SECOND)).await;
+                sleep(rig.world.rng.duration(SECOND..=16 * SECOND)).await;
                 for server in &rig.cluster.servers {
                     server.jump_clock(by_ns);
-                    sleep(rig.world.dice.duration(SECOND / 100..=SECOND)).await;
+                    sleep(rig.world.rng.duration(SECOND / 100..=SECOND)).await;
                 }
             }
             Ok(())
@@ -257,7 +258,7 @@ fn a_leap_of_the_clocks_is_not_counted_as_the_agents_lag() {
 
 #[test]
 fn a_gap_after_the_clocks_were_set_back_is_dated_by_the_nodes() {
-    survive_with(&prompt(40, &[Strike::at_worst(Fault::AgentCrash, 10 * SECOND, 5 * SECOND)]), async |rig| {
+    survive_with(&prompt(40, &[InjectedFault::at_worst(Fault::AgentCrash, 10 * SECOND, 5 * SECOND)]), async |rig| {
         sleep(5 * SECOND).await;
         jump_all(rig, -120 * SECOND_NS);
         sleep(25 * SECOND).await;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use reqpath_faults::History;
-use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike};
+use reqpath_faults::simulated::{Fault, InjectedFault, Rig, SECOND, Scenario};
 use reqpath_node::operator::Order;
 use reqpath_records::SECOND_NS;
 use reqpath_records::status::AgentState;
@@ -77,10 +77,10 @@ fn an_agent_that_returns_with_a_backlog_is_blamed_for_it_and_not_the_nodes() {
 }
 
 #[test]
-fn a_host_is_late_while_one_of_its_namesakes_is_silent() {
-    let strikes = [(Fault::NamesakeCut, 8, 22), (Fault::RestartAll, 17, 1)]
-        .map(|(fault, at, lasting)| Strike::at_worst(fault, at * SECOND, lasting * SECOND));
-    let (_, history) = survive(&Scenario { namesakes: 3, ..prompt(68, &strikes) });
+fn a_host_is_late_while_one_of_its_clashing_agents_is_silent() {
+    let injected_faults = [(Fault::ClashingAgentCut, 8, 22), (Fault::RestartAll, 17, 1)]
+        .map(|(fault, at, lasting)| InjectedFault::at_worst(fault, at * SECOND, lasting * SECOND));
+    let (_, history) = survive(&Scenario { name_clash: 3, ..prompt(68, &injected_faults) });
     assert!(
         history
             .statuses()
@@ -105,8 +105,10 @@ fn no_node_is_out_of_reach_when_agents_return_from_a_long_cut() {
 fn no_reason_names_an_agent_that_dies_just_as_all_nodes_restart_for_its_earlier_calls() {
     // The agents die in second 12.
     for at in [23 * SECOND / 2, 25 * SECOND / 2] {
-        let mut scenario =
-            Scenario { strikes: vec![Strike::at_worst(Fault::RestartAll, at, SECOND)], ..Scenario::calm(64) };
+        let mut scenario = Scenario {
+            injected_faults: vec![InjectedFault::at_worst(Fault::RestartAll, at, SECOND)],
+            ..Scenario::calm(64)
+        };
         scenario.options.dead_agents = 3;
         assert!(has_reason(&survive(&scenario).1, "agent_silent"));
     }
@@ -114,8 +116,10 @@ fn no_reason_names_an_agent_that_dies_just_as_all_nodes_restart_for_its_earlier_
 
 #[test]
 fn a_declared_range_outlasts_a_restart_and_waits_for_no_late_agent() {
-    let mut scenario =
-        Scenario { strikes: vec![Strike::at_worst(Fault::RestartAll, 3 * SECOND, SECOND)], ..Scenario::calm(43) };
+    let mut scenario = Scenario {
+        injected_faults: vec![InjectedFault::at_worst(Fault::RestartAll, 3 * SECOND, SECOND)],
+        ..Scenario::calm(43)
+    };
     scenario.set_agents_far_behind();
     let complete = |history: &History| history.traces().iter().filter(|trace| trace.is_complete()).count();
     let undeclared = survive(&scenario).1;

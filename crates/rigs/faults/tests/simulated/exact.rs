@@ -11,7 +11,7 @@ fn survive_exactly(scenario: Scenario) {
 /// An agent that is 5 s late drops spans in second 3.
 #[test]
 fn a_late_agents_loss_is_shown_at_its_own_time() {
-    survive_exactly(Scenario { strikes: Vec::new(), ..Scenario::pinned(1_000_003) });
+    survive_exactly(Scenario { injected_faults: Vec::new(), ..Scenario::pinned(1_000_003) });
 }
 
 /// It has many long requests, for which shorter ones wait.

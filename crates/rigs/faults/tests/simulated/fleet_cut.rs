@@ -45,7 +45,7 @@ fn a_cut_five_times_as_long_takes_no_more_memory() {
     assert!(cut_off_for(1200 * SECOND, 72) < 60.0);
 }
 
-/// Hosts keep in step by way of pulses, so several seconds of a backlog are under way at once.
+/// Hosts keep in step by way of heartbeats, so several seconds of a backlog are under way at once.
 #[test]
 #[should_panic(expected = "more than usual")]
 fn known_issue_catching_up_holds_no_more_spans_than_usual() {

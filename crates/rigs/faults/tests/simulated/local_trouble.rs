@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reqpath_faults::simulated::{Aim, Fault, Rig, SECOND, Scenario, Server, Strike};
+use reqpath_faults::simulated::{Aim, Fault, InjectedFault, Rig, SECOND, Scenario, Server};
 use tokio::time::sleep;
 
 use crate::{WARM, lasting, survive, survive_with};
@@ -57,7 +57,8 @@ fn slow_down_across_zones(near_for: Duration) {
 #[test]
 fn only_what_was_unsealed_at_a_loss_is_linked_again() {
     let (mut scenario, mut relinked) = (lasting(25 * SECOND, 103), 0);
-    scenario.strikes = vec![Strike { aim: Aim::Follower, ..Strike::at_worst(Fault::Lost, WARM, SECOND) }];
+    scenario.injected_faults =
+        vec![InjectedFault { aim: Aim::Follower, ..InjectedFault::at_worst(Fault::Lost, WARM, SECOND) }];
     let (verdict, _) = survive_with(&scenario, async |rig: &Rig| {
         sleep(25 * SECOND).await;
         relinked = rig.cluster.servers.iter().map(Server::relinked_spans).sum();
@@ -68,7 +69,8 @@ fn only_what_was_unsealed_at_a_loss_is_linked_again() {
 
 #[test]
 fn a_connection_that_stalls_at_a_loss_parts_no_trace() {
-    let strikes = vec![Strike { aim: Aim::Follower, ..Strike::at_worst(Fault::StallAtALoss, WARM, 8 * SECOND) }];
-    let (verdict, _) = survive(&Scenario { nodes: 4, strikes, ..lasting(28 * SECOND, 104) });
+    let injected_faults =
+        vec![InjectedFault { aim: Aim::Follower, ..InjectedFault::at_worst(Fault::StallAtALoss, WARM, 8 * SECOND) }];
+    let (verdict, _) = survive(&Scenario { nodes: 4, injected_faults, ..lasting(28 * SECOND, 104) });
     assert!(verdict.prompt_complete.percent() >= 99.0 && !verdict.prompt_misses.contains_key("sealed_apart"));
 }

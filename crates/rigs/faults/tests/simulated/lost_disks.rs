@@ -1,6 +1,6 @@
 //! How many disks can forget at once.
 
-use reqpath_faults::simulated::{Aim, Fault, Rig, SECOND, Scenario, Strike};
+use reqpath_faults::simulated::{Aim, Fault, InjectedFault, Rig, SECOND, Scenario};
 use reqpath_node::operator::Order;
 use reqpath_records::status::AgentState;
 use tokio::time::sleep;
@@ -11,8 +11,8 @@ use crate::{WARM, closing_ledger, lasting, survive_with};
 fn one_of_two_disks_can_be_lost_or_go_back() {
     for (seed, fault) in (80..).zip([Fault::EmptyDisk, Fault::OldDisk, Fault::CorruptBlobs, Fault::Lost]) {
         for aim in [Aim::Leader, Aim::Follower] {
-            let strikes = vec![Strike { aim, ..Strike::at_worst(fault, 10 * SECOND, SECOND) }];
-            survive_with(&Scenario { nodes: 2, strikes, ..lasting(WARM, seed) }, async |rig| {
+            let injected_faults = vec![InjectedFault { aim, ..InjectedFault::at_worst(fault, 10 * SECOND, SECOND) }];
+            survive_with(&Scenario { nodes: 2, injected_faults, ..lasting(WARM, seed) }, async |rig| {
                 sleep(20 * SECOND).await;
                 match fault {
                     Fault::EmptyDisk | Fault::Lost => rig.cluster.order(Order::AbandonMissing).await,

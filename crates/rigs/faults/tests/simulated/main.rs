@@ -28,7 +28,7 @@ mod zones;
 
 use std::time::Duration;
 
-use reqpath_faults::simulated::{Rig, Scenario, Strike};
+use reqpath_faults::simulated::{InjectedFault, Rig, Scenario};
 use reqpath_faults::{History, Verdict};
 use reqpath_records::Trace;
 use reqpath_records::status::Ledger;
@@ -41,9 +41,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const WARM: Duration = Duration::from_secs(15);
 
 /// No agent is late, so every request counts towards `prompt_complete`.
-fn prompt(seed: u64, strikes: &[Strike]) -> Scenario {
+fn prompt(seed: u64, injected_faults: &[InjectedFault]) -> Scenario {
     let options = Options { prompt_agents: true, ..Options::seeded(seed) };
-    Scenario { options, strikes: strikes.into(), ..Scenario::calm(seed) }
+    Scenario { options, injected_faults: injected_faults.into(), ..Scenario::calm(seed) }
 }
 
 /// The same with traffic for this long, and no long requests.

@@ -1,7 +1,7 @@
 //! No single node keeps the others from serving, and a cluster that has grown stays one.
 
 use anyhow::{Context, ensure};
-use reqpath_faults::simulated::{Fault, SECOND, Scenario, Strike, Traffic, eventually, measure_traffic};
+use reqpath_faults::simulated::{Fault, InjectedFault, SECOND, Scenario, Traffic, eventually, measure_traffic};
 use reqpath_faults::{Promise, Reader};
 use reqpath_node::operator::Order;
 use reqpath_platform::simulation::{DiskImage, SimNetwork};
@@ -35,7 +35,7 @@ fn the_others_serve_while_only_the_leaders_port_is_closed() {
 /// Whatever only the emptied nodes had is lost, so only the first promise may break.
 #[test]
 fn founders_that_return_empty_after_growth_and_an_override_join_the_one_cluster() {
-    let scenario = prompt(53, &[Strike::at_worst(Fault::AddNode, 2 * SECOND, SECOND)]);
+    let scenario = prompt(53, &[InjectedFault::at_worst(Fault::AddNode, 2 * SECOND, SECOND)]);
     let run = scenario.run_with(async |rig| {
         sleep(WARM).await;
         let founders = &rig.cluster.servers[..scenario.nodes];

@@ -25,7 +25,7 @@ fn tally(labels: impl Iterator<Item = String>) -> BTreeMap<String, usize> {
 #[test]
 fn the_metrics_agree_with_the_export_under_drawn_faults() {
     for seed in 300..308 {
-        let Scenario { nodes, strikes, .. } = Scenario::drawn(seed);
+        let Scenario { nodes, injected_faults, .. } = Scenario::drawn(seed);
         let mut page = String::new();
         let script = async |rig: &Rig| {
             eventually("the end of shipping", 300 * SECOND, async || rig.fleet.check_finished()).await?;
@@ -39,8 +39,9 @@ fn the_metrics_agree_with_the_export_under_drawn_faults() {
             page = eventually("the last count", 30 * SECOND, scrape).await?;
             Ok(())
         };
-        let traces =
-            survive_with(&Scenario { nodes, strikes, oversees: true, ..Scenario::calm(seed) }, script).1.traces();
+        let traces = survive_with(&Scenario { nodes, injected_faults, oversees: true, ..Scenario::calm(seed) }, script)
+            .1
+            .traces();
 
         let spans = traces.iter().flat_map(|trace| &trace.spans).map(|placed| &placed.span);
         let operations = spans.map(|span| {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use reqpath_catalog::{Command, Decision, Group, ProposeError, Rejection};
+use reqpath_catalog::{Command, Decision, HostPartition, ProposeError, Rejection};
 use reqpath_faults::Verdict;
 use reqpath_faults::simulated::{Rig, SECOND, Scenario};
 use reqpath_sim::Workload;
@@ -47,19 +47,23 @@ fn incident(seed: u64, nodes: usize) -> Scenario {
     Scenario { nodes, workload: Workload::parse(WORKLOAD, "moves".as_ref()).unwrap(), ..prompt(seed, &[]) }
 }
 
-/// Gives every third host, counted from `first`, to the seat after its owner's.
+/// Gives every third host, counted from `first`, to the worker after its owner's.
 async fn move_hosts(rig: &Rig, first: usize) -> Result<()> {
     let leader = rig.cluster.leader().context("no node leads")?;
     let catalog = leader.catalog().context("the leader is down")?;
-    let groups = catalog.read(|state| {
-        let seats = Vec::from_iter(state.roster.seated().map(|(seat, _)| seat));
-        let next = |owner| seats.iter().copied().find(|&seat| seat > owner).unwrap_or(seats[0]);
-        let groups = BTreeSet::from_iter(state.hosts.iter().map(|(host, _)| Group::of(host)));
-        let chosen = groups.into_iter().skip(first % 3).step_by(3).filter(|&it| state.groups.get(it).heir.is_none());
-        Vec::from_iter(chosen.map(|group| (group, next(state.groups.get(group).owner))))
+    let host_partitions = catalog.read(|state| {
+        let workers = Vec::from_iter(state.roster.working().map(|(worker_id, _)| worker_id));
+        let next = |owner| workers.iter().copied().find(|&worker_id| worker_id > owner).unwrap_or(workers[0]);
+        let host_partitions = BTreeSet::from_iter(state.hosts.iter().map(|(host, _)| HostPartition::of(host)));
+        let chosen = host_partitions
+            .into_iter()
+            .skip(first % 3)
+            .step_by(3)
+            .filter(|&it| state.host_partitions.get(it).heir.is_none());
+        Vec::from_iter(chosen.map(|partition| (partition, next(state.host_partitions.get(partition).owner))))
     });
     let order = async move {
-        let mut decision = Decision { groups, ..Decision::default() };
+        let mut decision = Decision { host_partitions, ..Decision::default() };
         loop {
             match catalog.propose(Command::Decide(decision.clone())).await {
                 Err(ProposeError::Rejected(Rejection::Conflict)) => decision.number += 1,

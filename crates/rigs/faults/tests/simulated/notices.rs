@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use reqpath_catalog::{Command, OversightCommand, Receiver};
-use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike};
+use reqpath_catalog::{AlertingCommand, Command, Receiver};
+use reqpath_faults::simulated::{Fault, InjectedFault, Rig, SECOND, Scenario};
 use reqpath_sim::Workload;
 use tokio::time::sleep;
 
@@ -36,9 +36,13 @@ const SLOW: &str = r#"{ service = "billing", waits = 10 }"#;
 const ONCE: [&str; 2] = ["firing billing", "resolved billing"];
 const NOTICE_S_MAX: f64 = 30.0;
 
-fn shop(seed: u64, seconds: u64, during_s: [u64; 2], effects: &str, strikes: &[Strike]) -> Scenario {
+fn shop(seed: u64, seconds: u64, during_s: [u64; 2], effects: &str, injected_faults: &[InjectedFault]) -> Scenario {
     let text = format!("seconds = {seconds}\n[incident]\nduring_s = {during_s:?}\neffects = [{effects}]\n{SHOP}");
-    Scenario { workload: Workload::parse(&text, "test".as_ref()).unwrap(), oversees: true, ..prompt(seed, strikes) }
+    Scenario {
+        workload: Workload::parse(&text, "test".as_ref()).unwrap(),
+        oversees: true,
+        ..prompt(seed, injected_faults)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -50,10 +54,10 @@ struct Told {
     repeats: usize,
 }
 
-async fn order(rig: &Rig, command: OversightCommand) -> Result<()> {
+async fn order(rig: &Rig, command: AlertingCommand) -> Result<()> {
     let server = rig.cluster.any();
     let catalog = server.catalog().unwrap();
-    server.host.process().spawn(async move { catalog.propose(Command::Oversight(command)).await }).await??;
+    server.host.process().spawn(async move { catalog.propose(Command::Alerting(command)).await }).await??;
     Ok(())
 }
 
@@ -63,13 +67,13 @@ fn told_with(scenario: &Scenario, script: impl AsyncFnOnce(&Rig) -> Result<()> +
     survive_with(scenario, async |rig| {
         heard = Some((rig.world.now_ns(), rig.cluster.pager.clone()));
         let receivers = vec![Receiver::Webhook("http://pager".into())];
-        order(rig, OversightCommand::Notify { receivers, link: None }).await?;
+        order(rig, AlertingCommand::Notify { receivers, link: None }).await?;
         script(rig).await
     });
     let (began_ns, pager) = heard.unwrap();
-    for (at_ns, letter) in pager.letters.lock().drain(..) {
-        if keys.insert(letter.idempotency_key.unwrap()) {
-            let words = [&letter.body["status"], &letter.body["incident"]["service"]].map(|it| it.as_str().unwrap());
+    for (at_ns, message) in pager.messages.lock().drain(..) {
+        if keys.insert(message.idempotency_key.unwrap()) {
+            let words = [&message.body["status"], &message.body["incident"]["service"]].map(|it| it.as_str().unwrap());
             told.notices.push(words.join(" "));
             told.times_s.push((at_ns - began_ns) as f64 / 1e9);
         } else {
@@ -118,7 +122,8 @@ const OF_LEADERS: [Fault; 7] = {
 fn an_incident_is_told_once_whatever_becomes_of_the_leader() {
     let cases = OF_LEADERS.into_iter().flat_map(|it| [21, 32, 70].map(|at_s| (it, at_s)));
     side_by_side((1..).zip(cases), |(seed, (fault, at_s))| {
-        let told = told(&shop(seed, 140, [20, 65], FAILING, &[Strike::at_worst(fault, at_s * SECOND, 25 * SECOND)]));
+        let told =
+            told(&shop(seed, 140, [20, 65], FAILING, &[InjectedFault::at_worst(fault, at_s * SECOND, 25 * SECOND)]));
         assert_eq!(told.notices, ONCE);
         assert!(told.repeats == 0 && told.times_s[1] > 65.0, "{told:?}");
         assert!(fault == Fault::RestartAll || told.times_s[0] < 20.0 + NOTICE_S_MAX, "{told:?}");
@@ -130,7 +135,7 @@ fn a_leader_that_is_struck_as_it_sends_leaves_at_most_a_repeat_with_the_same_key
     for (seed, fault) in (1..).zip([Fault::Kill, Fault::Pause, Fault::Partition]) {
         let told = told_with(&shop(seed, 120, [20, 55], FAILING, &[]), async |rig| {
             for status in ["firing", "resolved"] {
-                while rig.cluster.pager.letters.lock().iter().all(|(_, letter)| letter.body["status"] != status) {
+                while rig.cluster.pager.messages.lock().iter().all(|(_, message)| message.body["status"] != status) {
                     sleep(SECOND / 50).await;
                 }
                 rig.inflict_on(rig.cluster.leader().unwrap(), fault, 15 * SECOND).await?;
@@ -146,8 +151,8 @@ fn a_leader_that_is_struck_as_it_sends_leaves_at_most_a_repeat_with_the_same_key
 fn the_clusters_own_faults_are_no_incident() {
     for (seed, fault) in (1..).zip(OF_LEADERS.into_iter().chain([Fault::FleetCut, Fault::AgentCrash, Fault::Overload]))
     {
-        let strike = Strike::at_worst(fault, 33 * SECOND, 30 * SECOND);
-        assert_eq!(told(&shop(seed, 105, [0, 1], "", &[strike])).notices, [""; 0]);
+        let injected_fault = InjectedFault::at_worst(fault, 33 * SECOND, 30 * SECOND);
+        assert_eq!(told(&shop(seed, 105, [0, 1], "", &[injected_fault])).notices, [""; 0]);
     }
 }
 
@@ -157,8 +162,9 @@ fn a_second_incident_is_told_while_the_first_goes_on_whether_it_is_graver_or_not
     let cases = [FAILING, SLOW].into_iter().flat_map(|it| seconds.map(|second| (it, second)));
     side_by_side((1..).zip(cases), |(seed, (first, second))| {
         let effects = format!(r#"{first}, {{ service = "index", after_s = 40, {second} }}"#);
-        let strikes = Vec::from_iter((seed % 3 == 0).then(|| Strike::at_worst(Fault::Kill, 60 * SECOND, 5 * SECOND)));
-        let mut told = told(&shop(seed, 185, [22, 135], &effects, &strikes));
+        let injected_faults =
+            Vec::from_iter((seed % 3 == 0).then(|| InjectedFault::at_worst(Fault::Kill, 60 * SECOND, 5 * SECOND)));
+        let mut told = told(&shop(seed, 185, [22, 135], &effects, &injected_faults));
         told.notices[2..].sort();
         assert_eq!(told.notices, ["firing billing", "firing index", "resolved billing", "resolved index"]);
         assert!(told.times_s[1] < 62.0 + NOTICE_S_MAX && told.times_s[2] > 135.0, "{told:?}");
@@ -168,17 +174,17 @@ fn a_second_incident_is_told_while_the_first_goes_on_whether_it_is_graver_or_not
 #[test]
 fn a_closed_slowdown_is_not_told_again_and_hides_no_other_incident() {
     let effects = format!(r#"{SLOW}, {{ service = "index", after_s = 110, error_chance = 0.5 }}"#);
-    let strike = Strike::at_worst(Fault::Kill, 70 * SECOND, 5 * SECOND);
-    let told = told_with(&shop(1, 165, [30, 165], &effects, &[strike]), async |rig| {
+    let injected_fault = InjectedFault::at_worst(Fault::Kill, 70 * SECOND, 5 * SECOND);
+    let told = told_with(&shop(1, 165, [30, 165], &effects, &[injected_fault]), async |rig| {
         sleep(58 * SECOND).await;
-        let id = rig.cluster.pager.letters.lock()[0].1.body["incident"]["id"].as_i64().unwrap();
-        order(rig, OversightCommand::Close { id, until_ms: rig.world.now_ns() / 1_000_000 }).await
+        let id = rig.cluster.pager.messages.lock()[0].1.body["incident"]["id"].as_i64().unwrap();
+        order(rig, AlertingCommand::Close { id, until_ms: rig.world.now_ns() / 1_000_000 }).await
     });
     assert_eq!(told.notices[..3], ["firing billing", "resolved billing", "firing index"]);
     assert!(told.times_s[1] < 62.0 && (140.0..155.0).contains(&told.times_s[2]), "{told:?}");
 }
 
-/// The bodies of all letters to one receiver.
+/// The bodies of all messages to one receiver.
 fn sent_to(
     receiver: Receiver,
     scenario: &Scenario,
@@ -187,10 +193,10 @@ fn sent_to(
     let mut pager = None;
     survive_with(scenario, async |rig| {
         pager = Some(rig.cluster.pager.clone());
-        order(rig, OversightCommand::Notify { receivers: vec![receiver], link: None }).await?;
+        order(rig, AlertingCommand::Notify { receivers: vec![receiver], link: None }).await?;
         script(rig).await
     });
-    pager.unwrap().letters.lock().iter().map(|(_, letter)| letter.body.to_string()).collect()
+    pager.unwrap().messages.lock().iter().map(|(_, message)| message.body.to_string()).collect()
 }
 
 #[test]
@@ -212,8 +218,8 @@ fn a_refused_notice_holds_up_no_other_incidents() {
     let receiver = Receiver::Webhook("http://pager/refuses-resolved".into());
     let notices = sent_to(receiver, &shop(1, 100, [22, 100], &effects, &[]), async |rig| {
         sleep(45 * SECOND).await;
-        let id = rig.cluster.pager.letters.lock()[0].1.body["incident"]["id"].as_i64().unwrap();
-        order(rig, OversightCommand::Close { id, until_ms: rig.world.now_ns() / 1_000_000 }).await
+        let id = rig.cluster.pager.messages.lock()[0].1.body["incident"]["id"].as_i64().unwrap();
+        order(rig, AlertingCommand::Close { id, until_ms: rig.world.now_ns() / 1_000_000 }).await
     });
     assert!(notices.iter().any(|it| it.contains(r#""service":"index""#)), "{notices:?}");
 }

@@ -1,7 +1,7 @@
 //! What an operator does to a running cluster, and what it does for itself.
 
 use anyhow::{Context, Result, ensure};
-use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike, eventually};
+use reqpath_faults::simulated::{Fault, InjectedFault, Rig, SECOND, Scenario, eventually};
 use reqpath_faults::{Promise, Reader};
 use reqpath_node::operator::Order;
 use reqpath_records::status::{NodeState, Status};
@@ -16,7 +16,7 @@ fn working(status: &Status) -> Vec<u64> {
 #[test]
 fn nodes_are_added_drained_replaced_and_restarted_in_turn_without_breaking_traces() {
     for (fault, count) in [(Fault::AddNode, 4), (Fault::Drain, 3), (Fault::Replace, 3), (Fault::RollingRestart, 3)] {
-        let (verdict, history) = survive(&prompt(21, &[Strike::at_worst(fault, WARM, 5 * SECOND)]));
+        let (verdict, history) = survive(&prompt(21, &[InjectedFault::at_worst(fault, WARM, 5 * SECOND)]));
         assert!(verdict.longest_acknowledgement <= 3 * SECOND && verdict.prompt_complete.percent() >= 99.0);
         let status = history.statuses().pop().unwrap();
         assert_eq!((status.nodes.len(), working(&status).len()), (count, count));
@@ -25,7 +25,7 @@ fn nodes_are_added_drained_replaced_and_restarted_in_turn_without_breaking_trace
 
 #[test]
 fn a_lost_voter_and_its_copies_are_replaced_so_that_another_node_can_be_lost() {
-    let scenario = Scenario { nodes: 4, ..prompt(22, &[Strike::at_worst(Fault::Lost, WARM, SECOND)]) };
+    let scenario = Scenario { nodes: 4, ..prompt(22, &[InjectedFault::at_worst(Fault::Lost, WARM, SECOND)]) };
     survive_with(&scenario, async |rig| {
         sleep(2 * WARM).await;
         let is_whole = async || {
@@ -35,13 +35,14 @@ fn a_lost_voter_and_its_copies_are_replaced_so_that_another_node_can_be_lost() {
             Ok(())
         };
         eventually("repair", 90 * SECOND, is_whole).await?;
-        rig.strike(&Strike::at_worst(Fault::Lost, SECOND, SECOND)).await
+        rig.injected_fault(&InjectedFault::at_worst(Fault::Lost, SECOND, SECOND)).await
     });
 }
 
 #[test]
 fn traces_expire_and_are_counted_across_restarts() {
-    let mut scenario = prompt(23, &[20, 24, 28, 32].map(|at| Strike::at_worst(Fault::RestartAll, at * SECOND, SECOND)));
+    let mut scenario =
+        prompt(23, &[20, 24, 28, 32].map(|at| InjectedFault::at_worst(Fault::RestartAll, at * SECOND, SECOND)));
     (scenario.retention.all, scenario.retention.failed) = (10 * SECOND, 600 * SECOND);
     let ledger = closing_ledger(&survive(&scenario).1);
     assert!(ledger.expired > ledger.stored / 2 && ledger.in_traces > 0, "{ledger:?}");
@@ -49,7 +50,7 @@ fn traces_expire_and_are_counted_across_restarts() {
 
 #[test]
 fn a_disk_budget_is_kept_and_counted_across_a_restart() {
-    let mut scenario = prompt(25, &[Strike::at_worst(Fault::RestartAll, 2 * WARM, SECOND)]);
+    let mut scenario = prompt(25, &[InjectedFault::at_worst(Fault::RestartAll, 2 * WARM, SECOND)]);
     scenario.retention.disk_budget = "210 kB".parse().ok();
     let Status { ledger, storage, .. } = survive(&scenario).1.statuses().pop().unwrap();
     assert!(ledger.expired > 0 && storage.trace_bytes <= 70_000, "{ledger:?} {storage:?}");

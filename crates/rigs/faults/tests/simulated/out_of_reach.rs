@@ -83,7 +83,7 @@ fn the_status_answers_within_its_routes_limit_while_blobs_are_out_of_reach() {
         };
         pause_half_while(watch, 30 * SECOND, seed);
     }
-    assert!(unaccounted > 0, "no host's books ever waited for a blob");
+    assert!(unaccounted > 0, "no host's state ever waited for a blob");
 }
 
 /// A request of 23 s comes just after its call, which gave up at its start, has been forgotten.

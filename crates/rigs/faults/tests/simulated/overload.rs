@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use reqpath_faults::Verdict;
-use reqpath_faults::simulated::{Fault, Limits, Rig, SECOND, Scenario, Server, Strike};
+use reqpath_faults::simulated::{Fault, InjectedFault, Limits, Rig, SECOND, Scenario, Server};
 use reqpath_platform::Memory;
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS, Trace};
 use reqpath_sim::{Options, Window, Workload};
@@ -111,14 +111,14 @@ fn a_third_of_every_ten_seconds_is_in_time_while_only_half_can_be_linked() {
 #[test]
 #[should_panic(expected = "neither final nor marked")]
 fn known_issue_a_trace_is_final_or_marked_in_time_in_an_overload() {
-    let (_, history) = survive(&prompt(2, &[Strike::at_worst(Fault::Overload, 10 * SECOND, 25 * SECOND)]));
+    let (_, history) = survive(&prompt(2, &[InjectedFault::at_worst(Fault::Overload, 10 * SECOND, 25 * SECOND)]));
     let waits_ns = history.traces().into_iter().map(|trace| trace.sealed_ns.unwrap() - trace.root().last_ns());
     assert!(waits_ns.max() <= Some(FINAL_WITHIN_NS), "some trace was neither final nor marked");
 }
 
 #[test]
 fn every_status_owns_up_to_the_traces_that_an_overload_has_deferred() {
-    let (_, history) = survive(&prompt(2, &[Strike::at_worst(Fault::Overload, 10 * SECOND, 25 * SECOND)]));
+    let (_, history) = survive(&prompt(2, &[InjectedFault::at_worst(Fault::Overload, 10 * SECOND, 25 * SECOND)]));
     let times_ns = |trace: Trace| (trace.root().last_ns(), trace.sealed_ns.unwrap());
     let mut deferred = Vec::from_iter(history.traces().into_iter().map(times_ns));
     deferred.retain(|(ended_ns, sealed_ns)| sealed_ns - ended_ns > FINAL_WITHIN_NS);
@@ -143,8 +143,8 @@ fn every_status_owns_up_to_the_traces_that_an_overload_has_deferred() {
 
 #[test]
 fn a_leader_lost_while_links_are_half_full_costs_little() {
-    let strikes = vec![Strike::at_worst(Fault::Lost, 25 * SECOND, SECOND)];
-    let scenario = Scenario { strikes, ..crowded(Limits { bandwidth: Some(1.2e6), processor: None }) };
+    let injected_faults = vec![InjectedFault::at_worst(Fault::Lost, 25 * SECOND, SECOND)];
+    let scenario = Scenario { injected_faults, ..crowded(Limits { bandwidth: Some(1.2e6), processor: None }) };
     assert!(keeps_working(&scenario).prompt_complete.percent() >= 99.0);
 }
 

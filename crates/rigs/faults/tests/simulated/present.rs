@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use reqpath_faults::History;
-use reqpath_faults::simulated::{Fault, Rig, SECOND, Server, Strike};
+use reqpath_faults::simulated::{Fault, InjectedFault, Rig, SECOND, Server};
 use reqpath_records::{Name, SECOND_NS, ServedByService, Trace};
 use reqpath_sim::Workload;
 use tokio::time::sleep;
@@ -39,7 +39,7 @@ fn come_back(seed: u64, set_away: fn(&Rig, bool), then: impl AsyncFnOnce(&Rig) +
         Ok(())
     });
     let drained = history.statuses().into_iter().rfind(|status| status.present_since_ns.is_some());
-    println!("the backlog took {} s", (drained.expect("no slice was opened").now_ns - back_ns) / SECOND_NS);
+    println!("the backlog took {} s", (drained.expect("no live window was opened").now_ns - back_ns) / SECOND_NS);
     (history, back_ns)
 }
 
@@ -104,7 +104,8 @@ fn while_a_node_is_lost_in_the_drain() {
 #[test]
 fn requests_are_counted_once_whatever_is_sent_again_or_handed_over() {
     let (mut scenario, mut counted) = (lasting(20 * SECOND, 95), ServedByService::default());
-    scenario.strikes = [Fault::Resends, Fault::AddNode].map(|it| Strike::at_worst(it, 5 * SECOND, 10 * SECOND)).into();
+    scenario.injected_faults =
+        [Fault::Resends, Fault::AddNode].map(|it| InjectedFault::at_worst(it, 5 * SECOND, 10 * SECOND)).into();
     let (_, history) = survive_with(&scenario, async |rig: &Rig| {
         sleep(40 * SECOND).await;
         rig.cluster.servers.iter().for_each(|server| counted.add(&server.served()));
@@ -135,9 +136,10 @@ fn every_status_in_an_overload_tells_of_it_and_the_present_is_in_time_after_it()
     assert_eq!(crate::lag::most_unannounced(&history, began_ns), 0);
 }
 
-/// The express lane tells the main one of its incomplete traces' spans. On slow disks a slice ends with some uncommitted.
+/// The live pipeline tells the backlog one of its incomplete traces' spans. On slow disks a live window ends with some
+/// uncommitted.
 #[test]
-fn a_trace_that_a_slices_end_fences_off_is_not_taken_for_sealed() {
+fn a_trace_that_a_live_windows_end_fences_off_is_not_taken_for_sealed() {
     for seed in [97, 100] {
         let mut scenario = lasting(WARM + 60 * SECOND, seed);
         let text = scenario.workload.text().replace("every_s = 200", "every_s = 2");
@@ -147,7 +149,7 @@ fn a_trace_that_a_slices_end_fences_off_is_not_taken_for_sealed() {
             sleep(WARM).await;
             rig.inflict_on(rig.cluster.any(), Fault::Overload, 40 * SECOND).await
         });
-        assert!(history.statuses().iter().any(|status| status.present_since_ns.is_some()), "no slice was opened");
+        assert!(history.statuses().iter().any(|status| status.present_since_ns.is_some()), "no live window was opened");
         let is_found = |code| history.traces().iter().any(|trace| has_any(trace, &[code]));
         assert_eq!(["agent_dropped", "sealed_apart"].map(is_found), [true, false]);
     }

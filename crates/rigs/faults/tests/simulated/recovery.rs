@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reqpath_faults::Verdict;
-use reqpath_faults::simulated::{Aim, Fault, SECOND, Scenario, Strike};
+use reqpath_faults::simulated::{Aim, Fault, InjectedFault, SECOND, Scenario};
 use reqpath_platform::simulation::SimNetwork;
 use reqpath_sim::{Options, Workload};
 use tokio::time::sleep;
@@ -18,8 +18,8 @@ fn recovers_from(fault: Fault) {
     for (seed, nodes) in [(1, 3), (2, 6)] {
         let (calm, _) = survive(&Scenario { nodes, ..prompt(seed, &[]) });
         for aim in [Aim::Leader, Aim::Follower] {
-            let strike = Strike { aim, ..Strike::at_worst(fault, WARM, 30 * SECOND) };
-            let (verdict, _) = survive(&Scenario { nodes, ..prompt(seed, &[strike]) });
+            let injected_fault = InjectedFault { aim, ..InjectedFault::at_worst(fault, WARM, 30 * SECOND) };
+            let (verdict, _) = survive(&Scenario { nodes, ..prompt(seed, &[injected_fault]) });
             assert!(verdict.longest_acknowledgement <= 3 * SECOND);
             assert!(verdict.prompt_complete.percent() >= 99.0);
             assert!(links(&calm) - links(&verdict) < 1.0);
@@ -61,7 +61,7 @@ fn links_at_five_hundred_requests_at_once_survive_a_restart_of_every_node() {
     let (verdict, _) = survive(&Scenario {
         workload: Workload::named("busy").unwrap(),
         options: one_busy_service,
-        strikes: vec![Strike::at_worst(Fault::RestartAll, 5 * SECOND, SECOND)],
+        injected_faults: vec![InjectedFault::at_worst(Fault::RestartAll, 5 * SECOND, SECOND)],
         ..Scenario::calm(4)
     });
     assert!(verdict.accuracy.share("inferred links: busy").of > 10_000);
@@ -88,7 +88,7 @@ fn a_leader_whose_links_flap_at_any_pace_costs_little() {
 #[test]
 fn what_is_known_of_unmonitored_peers_outlasts_dead_agents_and_a_rolling_restart() {
     let mut scenario = prompt(42, &[]);
-    scenario.strikes = vec![Strike::at_worst(Fault::RollingRestart, 70 * SECOND, SECOND)];
+    scenario.injected_faults = vec![InjectedFault::at_worst(Fault::RollingRestart, 70 * SECOND, SECOND)];
     (scenario.options.dead_agents, scenario.options.seconds) = (3, Some(120.0));
     assert!(survive(&scenario).0.prompt_complete.percent() >= 98.0);
 }
@@ -113,9 +113,9 @@ fn a_lost_node_marks_no_other_request_of_a_host_whose_calls_time_out() {
         endpoint = [{ method = "GET /rates", plan = [{ wait_ms = [6000, 0.02] }] }]
     "#;
     for (seed, aim) in [(1, Aim::Leader), (1, Aim::Follower), (2, Aim::Leader), (2, Aim::Follower)] {
-        let strike = Strike { aim, ..Strike::at_worst(Fault::Lost, WARM, 30 * SECOND) };
+        let injected_fault = InjectedFault { aim, ..InjectedFault::at_worst(Fault::Lost, WARM, 30 * SECOND) };
         let workload = Workload::parse(text, "test".as_ref()).unwrap();
-        let (verdict, history) = survive(&Scenario { nodes: 3, workload, ..prompt(seed, &[strike]) });
+        let (verdict, history) = survive(&Scenario { nodes: 3, workload, ..prompt(seed, &[injected_fault]) });
         let mut reasons = history.traces().into_iter().flat_map(|trace| trace.reasons);
         assert_eq!(reasons.find(|it| ["calls_missing", "caller_missing"].contains(&it.code.as_str())), None);
         assert!(verdict.prompt_complete.percent() >= 99.0);

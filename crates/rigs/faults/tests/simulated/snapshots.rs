@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::Result;
-use reqpath_catalog::{FeedItem, Start};
+use reqpath_catalog::{IngestLogItem, Start};
 use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Cluster, SECOND, Scenario, Server, eventually};
 use reqpath_node::operator::Order;
@@ -397,12 +397,12 @@ fn roots_that_share_an_id_get_traces_with_ids_of_their_own() {
     scenario.run_bare(script).unwrap();
 }
 
-fn packs_since(cluster: &Cluster, position: u64) -> Vec<String> {
-    let entries = cluster.any().catalog().unwrap().read(|state| state.feed.since(position)).unwrap();
+fn log_objects_since(cluster: &Cluster, position: u64) -> Vec<String> {
+    let entries = cluster.any().catalog().unwrap().read(|state| state.ingest_log.since(position)).unwrap();
     entries
         .iter()
         .filter_map(|entry| match entry.item {
-            FeedItem::Pack { blob, .. } => Some(blob.to_string()),
+            IngestLogItem::LogObject { blob, .. } => Some(blob.to_string()),
             _ => None,
         })
         .collect()
@@ -413,7 +413,7 @@ fn checkpoint_of(cluster: &Cluster, agent: &Agent) -> String {
         .any()
         .catalog()
         .unwrap()
-        .read(|state| state.groups.of_host(agent.pattern.instance.host()).resume.start.clone())
+        .read(|state| state.host_partitions.of_host(agent.pattern.instance.host()).resume.start.clone())
     {
         Start::Checkpoint { blob, .. } => blob.to_string(),
         _ => panic!("the host has no checkpoint"),
@@ -433,23 +433,23 @@ async fn lose_and_write_off(cluster: &Cluster, blobs: &[String]) -> Result<()> {
     Ok(())
 }
 
-/// Its first spans are sealed before any checkpoint has its book.
+/// Its first spans are sealed before any checkpoint has its host state.
 #[test]
-fn a_new_hosts_repeats_double_nothing_though_all_of_its_packs_were_written_off() {
+fn a_new_hosts_repeats_double_nothing_though_all_of_its_log_objects_were_written_off() {
     for seed in 17..20 {
         let scenario = Scenario::calm(seed);
         let script = async |cluster: &Cluster| {
             sleep(seed as u32 * SECOND).await;
             let (mut agent, mut made) = (Agent::of_server(&scenario, cluster), 0);
             let catalog = cluster.any().catalog().unwrap();
-            let position = catalog.read(|state| state.feed.end());
+            let position = catalog.read(|state| state.ingest_log.end());
             agent.time_ns -= 10 * SECOND_NS;
             (0..50).for_each(|_| agent.cut(&mut made));
             agent.clone().ship_all(cluster, usize::MAX).await?;
             while stored_spans(cluster).await?.is_empty() {
                 sleep(SECOND / 20).await;
             }
-            lose_and_write_off(cluster, &packs_since(cluster, position)).await?;
+            lose_and_write_off(cluster, &log_objects_since(cluster, position)).await?;
             agent.ship_all(cluster, usize::MAX).await?;
             sleep(30 * SECOND).await;
             let (stored, ledger) = (stored_spans(cluster).await?, cluster.any().status().await?.ledger);
@@ -470,15 +470,18 @@ fn a_repeat_doubles_nothing_though_its_agent_was_away_for_two_write_offs() {
         sleep(20 * SECOND).await;
         let (mut agent, mut made) = (Agent::of_server(&scenario, cluster), 0);
         agent.run(cluster, 60, &mut made).await?;
-        let position = cluster.any().catalog().unwrap().read(|state| state.feed.end());
+        let position = cluster.any().catalog().unwrap().read(|state| state.ingest_log.end());
         sleep(SECOND).await;
         (0..10).for_each(|_| agent.cut(&mut made));
         agent.clone().ship_all(cluster, usize::MAX).await?;
         while stored_spans(cluster).await?.len() <= 60 {
             sleep(SECOND / 20).await;
         }
-        lose_and_write_off(cluster, &[packs_since(cluster, position), vec![checkpoint_of(cluster, &agent)]].concat())
-            .await?;
+        lose_and_write_off(
+            cluster,
+            &[log_objects_since(cluster, position), vec![checkpoint_of(cluster, &agent)]].concat(),
+        )
+        .await?;
         sleep(70 * SECOND).await;
         lose_and_write_off(cluster, &[checkpoint_of(cluster, &agent)]).await?;
         agent.ship_all(cluster, usize::MAX).await?;
@@ -507,7 +510,7 @@ fn revert_after_the_owners_loss(seconds: u32) {
         cluster.servers.iter().filter(is_owner).for_each(Server::kill);
         sleep(seconds * SECOND).await;
         agent.run(cluster, 8, &mut made).await?;
-        // Sooner after the loss, the host's book may still be on its way to the next owner.
+        // Sooner after the loss, the host's state may still be on its way to the next owner.
         sleep(if seconds < 10 { 5 * SECOND } else { SECOND }).await;
         Ok(made - cluster.leader().unwrap().status().await?.ledger.stored)
     };

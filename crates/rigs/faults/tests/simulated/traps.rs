@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use reqpath_faults::simulated::{Aim, Fault, Rig, SECOND, Scenario, Strike};
+use reqpath_faults::simulated::{Aim, Fault, InjectedFault, Rig, SECOND, Scenario};
 use reqpath_platform::simulation::SimNetwork;
 use reqpath_records::SECOND_NS;
 use reqpath_sim::{Options, Workload};
@@ -30,7 +30,7 @@ async fn inflict_on_all(rig: &Rig, fault: Fault, lasting: Duration) -> anyhow::R
 
 #[test]
 fn storage_that_stalls_for_two_minutes_and_loses_acknowledgements_loses_and_doubles_nothing() {
-    let scenario = prompt(11, &[Strike::at_worst(Fault::Resends, WARM - SECOND, 2 * SECOND)]);
+    let scenario = prompt(11, &[InjectedFault::at_worst(Fault::Resends, WARM - SECOND, 2 * SECOND)]);
     let (verdict, history) = survive_with(&scenario, async |rig| {
         sleep(WARM).await;
         inflict_on_all(rig, Fault::StalledDisk, 120 * SECOND).await
@@ -59,8 +59,8 @@ fn an_outage_makes_traces_late_but_does_not_break_them() {
         sleep(WARM).await;
         inflict_on_all(rig, Fault::Pause, 30 * SECOND).await
     });
-    let outages =
-        [Fault::RestartAll, Fault::Overload].map(|it| survive(&prompt(5, &[Strike::at_worst(it, WARM, 30 * SECOND)])));
+    let outages = [Fault::RestartAll, Fault::Overload]
+        .map(|it| survive(&prompt(5, &[InjectedFault::at_worst(it, WARM, 30 * SECOND)])));
     for (mut verdict, _) in outages.into_iter().chain([paused]) {
         assert!(verdict.prompt_misses.remove("late").is_some());
         assert!(verdict.prompt_misses.values().sum::<u64>() <= calm.prompt_complete.of / 100);
@@ -72,8 +72,8 @@ fn one_bad_node_does_not_hold_up_the_rest() {
     for fault in [Fault::Slow, Fault::FullDisk, Fault::StalledDisk, Fault::HalfConnected, Fault::Deaf, Fault::Flapping]
     {
         for aim in [Aim::Leader, Aim::Follower] {
-            let strike = Strike { aim, ..Strike::at_worst(fault, WARM, 30 * SECOND) };
-            let (verdict, _) = survive(&Scenario { nodes: 4, ..prompt(6, &[strike]) });
+            let injected_fault = InjectedFault { aim, ..InjectedFault::at_worst(fault, WARM, 30 * SECOND) };
+            let (verdict, _) = survive(&Scenario { nodes: 4, ..prompt(6, &[injected_fault]) });
             assert!(verdict.prompt_complete.percent() >= 99.0);
         }
     }
@@ -97,7 +97,7 @@ fn nor_does_one_whose_links_are_down_for_just_over_a_second_at_a_time() {
 
 #[test]
 fn a_node_paused_before_its_commit_until_its_blob_is_cleaned_away_does_no_harm() {
-    survive(&prompt(7, &[Strike::at_worst(Fault::Pause, WARM, 240 * SECOND)]));
+    survive(&prompt(7, &[InjectedFault::at_worst(Fault::Pause, WARM, 240 * SECOND)]));
 }
 
 /// Requests arrive for this many seconds, the second after 0.45, and every node restarts twice while they are open.
@@ -105,7 +105,9 @@ fn ten_minute_requests_stay_whole(seconds: f64) {
     let (verdict, history) = survive(&Scenario {
         workload: Workload::parse(LONG_REQUESTS, "test".as_ref()).unwrap(),
         options: Options { seconds: Some(seconds), ..Options::seeded(8) },
-        strikes: [100, 400].map(|at| Strike::at_worst(Fault::RollingRestart, at * SECOND, SECOND)).into(),
+        injected_faults: [100, 400]
+            .map(|at| InjectedFault::at_worst(Fault::RollingRestart, at * SECOND, SECOND))
+            .into(),
         ..Scenario::calm(8)
     });
     assert!(verdict.prompt_complete.of > 0 && verdict.prompt_misses.is_empty());
@@ -116,7 +118,7 @@ fn ten_minute_requests_stay_whole(seconds: f64) {
 }
 
 #[test]
-fn a_ten_minute_request_outlives_every_node_and_does_not_pin_the_feed() {
+fn a_ten_minute_request_outlives_every_node_and_does_not_pin_the_ingest_log() {
     ten_minute_requests_stay_whole(0.4);
 }
 
@@ -143,20 +145,27 @@ fn a_trace_held_up_between_its_commit_and_its_publication_is_not_shown_late_as_c
     }
 }
 
-/// Slow blob writes hold the survivors' seals up until the lost seat's hosts have new owners.
+/// Slow blob writes hold the survivors' seals up until the lost worker's hosts have new owners.
 #[test]
 fn a_seal_prepared_before_a_node_was_lost_doubles_nothing() {
     for seed in 60..63 {
-        let loss = Strike { aim: Aim::Follower, ..Strike::at_worst(Fault::Kill, WARM + 2 * SECOND, 20 * SECOND) };
-        survive(&Scenario { nodes: 4, ..prompt(seed, &[Strike::at_worst(Fault::Overload, WARM, 12 * SECOND), loss]) });
+        let loss = InjectedFault {
+            aim: Aim::Follower,
+            ..InjectedFault::at_worst(Fault::Kill, WARM + 2 * SECOND, 20 * SECOND)
+        };
+        survive(&Scenario {
+            nodes: 4,
+            ..prompt(seed, &[InjectedFault::at_worst(Fault::Overload, WARM, 12 * SECOND), loss])
+        });
     }
 }
 
-/// A node is paused just before it proposes a seal, and wakes up without its seat.
+/// A node is paused just before it proposes a seal, and wakes up without its lease.
 #[test]
-fn a_seal_from_a_node_that_has_lost_its_seat_doubles_nothing() {
+fn a_seal_from_a_node_that_has_lost_its_worker_doubles_nothing() {
     for seed in 63..72 {
-        let pause = |at| Strike { aim: Aim::Follower, ..Strike::at_worst(Fault::Pause, at * SECOND, 3 * SECOND) };
+        let pause =
+            |at| InjectedFault { aim: Aim::Follower, ..InjectedFault::at_worst(Fault::Pause, at * SECOND, 3 * SECOND) };
         survive(&Scenario { nodes: 4, ..prompt(seed, &[6, 12, 18, 24, 30].map(pause)) });
     }
 }

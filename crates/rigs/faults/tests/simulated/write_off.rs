@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use reqpath_blobs::BlobId;
-use reqpath_catalog::{Arrival, FeedItem, Start, State};
+use reqpath_catalog::{Arrival, IngestLogItem, Start, State};
 use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Mishap, Rig, SECOND, eventually};
 use reqpath_node::operator::Order;
@@ -19,12 +19,13 @@ use crate::{WARM, closing_ledger, lasting, prompt, survive_with};
 
 const OF_ANY_LOSS: [&str; 2] = ["acknowledged spans are in no trace", "the ledger lacks acknowledged spans"];
 
-/// The file of the newest pack that has any spans, and their number.
-async fn newest_pack(rig: &Rig) -> Result<(String, u64)> {
+/// The file of the newest log object that has any spans, and their number.
+async fn newest_log_object(rig: &Rig) -> Result<(String, u64)> {
     let server = rig.cluster.leader().context("no leader")?;
-    let entries = server.catalog().context("it is down")?.read(|state| state.feed.since(state.feed.end() - 10));
-    for entry in entries.context("the feed is short")?.iter().rev() {
-        let FeedItem::Pack { blob, head, .. } = &entry.item else { continue };
+    let entries =
+        server.catalog().context("it is down")?.read(|state| state.ingest_log.since(state.ingest_log.end() - 10));
+    for entry in entries.context("the ingest log is short")?.iter().rev() {
+        let IngestLogItem::LogObject { blob, head, .. } = &entry.item else { continue };
         let path = format!("blobs/{blob}.v1");
         let head = server.host.disk.read_range(&path, head.start.into()..head.end.into()).await?;
         let batches = Arrival::decode_all(&head)?.into_iter().flat_map(|arrival| arrival.batches);
@@ -33,16 +34,16 @@ async fn newest_pack(rig: &Rig) -> Result<(String, u64)> {
             spans => return Ok((path, spans)),
         }
     }
-    anyhow::bail!("no recent pack has a span")
+    anyhow::bail!("no recent log object has a span")
 }
 
-/// Returns the spans in the pack, and all that were pending.
-async fn lose_a_pack_and_write_it_off(rig: &Rig) -> Result<(u64, u64)> {
+/// Returns the spans in the log object, and all that were pending.
+async fn lose_a_log_object_and_write_it_off(rig: &Rig) -> Result<(u64, u64)> {
     sleep(WARM).await;
-    // Only while much more is pending can the loss of the pack be told from a loss of everything.
+    // Only while much more is pending can the loss of the log object be told from a loss of everything.
     let choose = async || {
         let pending = rig.cluster.any().status().await?.ledger.pending;
-        let (path, spans) = newest_pack(rig).await?;
+        let (path, spans) = newest_log_object(rig).await?;
         ensure!(spans < pending / 2, "it has {spans} of {pending} pending spans");
         Ok((path, spans, pending))
     };
@@ -90,16 +91,19 @@ fn counted_as_lost(ledger: &Ledger) -> u64 {
 }
 
 #[test]
-fn writing_off_a_pack_gives_up_only_its_own_spans() {
+fn writing_off_a_log_object_gives_up_only_its_own_spans() {
     let mut all_dropped = 0;
     for seed in 51..55 {
-        let (mut in_pack, mut pending) = (0, 0);
-        let script = async |rig: &Rig| lose_a_pack_and_write_it_off(rig).await.map(|it| (in_pack, pending) = it);
+        let (mut in_log_object, mut pending) = (0, 0);
+        let script =
+            async |rig: &Rig| lose_a_log_object_and_write_it_off(rig).await.map(|it| (in_log_object, pending) = it);
         let (verdict, history) = prompt(seed, &[]).run_with(script).unwrap();
         let ledger = closing_ledger(&history);
         let lost = verdict.acknowledged_spans - ledger.in_traces;
-        println!("{lost} spans lost, of {in_pack} in the pack and {pending} pending: {ledger:?}\n{verdict}");
-        assert!(lost <= in_pack && in_pack < pending / 2);
+        println!(
+            "{lost} spans lost, of {in_log_object} in the log object and {pending} pending: {ledger:?}\n{verdict}"
+        );
+        assert!(lost <= in_log_object && in_log_object < pending / 2);
         assert!(verdict.breaches.0.keys().all(|(_, fault)| OF_ANY_LOSS.contains(fault)));
         assert_eq!(counted_as_lost(&ledger), lost);
         all_dropped += lost;
@@ -131,8 +135,8 @@ fn lose_no_span_with(seeds: std::ops::Range<u64>, choose: fn(&State) -> Option<B
 #[test]
 fn writing_off_a_receipt_gives_up_no_span() {
     lose_no_span_with(55..58, |state| {
-        let entries = state.feed.since(state.feed.end() - 5)?;
-        let newest = entries.iter().rfind(|entry| matches!(entry.item, FeedItem::Receipt { .. }))?;
+        let entries = state.ingest_log.since(state.ingest_log.end() - 5)?;
+        let newest = entries.iter().rfind(|entry| matches!(entry.item, IngestLogItem::Receipt { .. }))?;
         newest.item.head().map(|(blob, _)| blob)
     });
 }
@@ -143,7 +147,8 @@ fn writing_off_a_checkpoint_gives_up_no_span() {
 }
 
 fn checkpoint(state: &State) -> Option<BlobId> {
-    let unlent = state.groups.iter().filter(|_| state.groups.iter().all(|(_, it)| it.lenders.is_empty()));
+    let unlent =
+        state.host_partitions.iter().filter(|_| state.host_partitions.iter().all(|(_, it)| it.lenders.is_empty()));
     unlent.map(|(_, holding)| &holding.resume.start).find_map(|start| match *start {
         Start::Checkpoint { blob, .. } => Some(blob),
         _ => None,
@@ -161,16 +166,16 @@ fn a_lost_checkpoint_that_holds_no_span_is_replaced_within_a_minute_with_no_orde
         sleep(10 * SECOND).await;
         lose(rig, &path_of_a_checkpoint(rig).await?).await?;
         let catalog = rig.cluster.any().catalog().context("it is down")?;
-        let position = catalog.read(|state| state.feed.end());
+        let position = catalog.read(|state| state.ingest_log.end());
         sleep(60 * SECOND).await;
-        ensure!(catalog.read(|state| state.feed.since(position).is_none()), "the feed is not trimmed");
+        ensure!(catalog.read(|state| state.ingest_log.since(position).is_none()), "the ingest log is not trimmed");
         Ok(())
     });
     assert_eq!(counted_as_lost(&closing_ledger(&history)), 0);
 }
 
 #[test]
-fn one_that_holds_a_long_requests_spans_is_waited_for_and_pins_packs_for_ten_minutes_at_most() {
+fn one_that_holds_a_long_requests_spans_is_waited_for_and_pins_log_objects_for_ten_minutes_at_most() {
     let mut scenario = prompt(65, &[]);
     scenario.set_many_long_requests();
     scenario.options.seconds = Some(60.0);
@@ -178,12 +183,12 @@ fn one_that_holds_a_long_requests_spans_is_waited_for_and_pins_packs_for_ten_min
         sleep(20 * SECOND).await;
         lose(rig, &path_of_a_checkpoint(rig).await?).await?;
         let catalog = rig.cluster.any().catalog().context("it is down")?;
-        let position = catalog.read(|state| state.feed.end());
-        let is_kept = || catalog.read(|state| state.feed.since(position).is_some());
+        let position = catalog.read(|state| state.ingest_log.end());
+        let is_kept = || catalog.read(|state| state.ingest_log.since(position).is_some());
         sleep(540 * SECOND).await;
         ensure!(is_kept(), "it was not waited for");
         sleep(120 * SECOND).await;
-        ensure!(!is_kept(), "the feed is not trimmed");
+        ensure!(!is_kept(), "the ingest log is not trimmed");
         Ok(())
     };
     scenario.run_with(script).unwrap();
@@ -210,14 +215,14 @@ fn a_repeat_after_a_lost_checkpoint_puts_no_span_in_two_traces() {
 }
 
 #[test]
-fn a_pack_that_is_written_off_and_sent_again_puts_no_span_in_two_traces() {
+fn a_log_object_that_is_written_off_and_sent_again_puts_no_span_in_two_traces() {
     for (seed, quiet) in (61..).zip([SECOND / 10, SECOND / 2, SECOND, 2 * SECOND]) {
         let script = async |rig: &Rig| {
             sleep(WARM).await;
-            // No later report then tells the owners how many spans the pack had.
+            // No later report then tells the owners how many spans the log object had.
             rig.fleet.uplink.set_cut(true);
             sleep(SECOND / 10).await;
-            let (path, _) = newest_pack(rig).await?;
+            let (path, _) = newest_log_object(rig).await?;
             sleep(quiet).await;
             lose_and_write_off(rig, &path).await?;
             sleep(3 * SECOND).await;
@@ -234,27 +239,30 @@ fn a_pack_that_is_written_off_and_sent_again_puts_no_span_in_two_traces() {
 }
 
 #[test]
-fn nor_do_packs_that_held_the_end_of_one_stream_and_the_start_of_the_next() {
+fn nor_do_log_objects_that_held_the_end_of_one_stream_and_the_start_of_the_next() {
     for seed in 71..74 {
         let script = async |rig: &Rig| {
             sleep(WARM).await;
             let catalog = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
-            let checkpoints =
-                || catalog.read(|state| BTreeSet::from_iter(state.groups.iter().map(|it| it.1.resume.packs_position)));
-            // Its seat's next checkpoint is then seconds away.
+            let checkpoints = || {
+                catalog.read(|state| {
+                    BTreeSet::from_iter(state.host_partitions.iter().map(|it| it.1.resume.log_objects_position))
+                })
+            };
+            // Its worker's next checkpoint is then seconds away.
             let earlier = checkpoints();
             while checkpoints() == earlier {
                 sleep(SECOND / 100).await;
             }
-            let position = catalog.read(|state| state.feed.end());
+            let position = catalog.read(|state| state.ingest_log.end());
             sleep(SECOND / 4).await;
             rig.fleet.agents.iter().for_each(|(_, mishaps)| drop(mishaps.send(Mishap::default())));
             sleep(SECOND).await;
             rig.fleet.uplink.set_cut(true);
             sleep(SECOND).await;
-            let entries = catalog.read(|state| state.feed.since(position)).context("the feed is short")?;
-            let packs = entries.iter().filter(|entry| matches!(entry.item, FeedItem::Pack { .. }));
-            let paths = Vec::from_iter(packs.filter_map(|it| Some(format!("blobs/{}.v1", it.item.head()?.0))));
+            let entries = catalog.read(|state| state.ingest_log.since(position)).context("the ingest log is short")?;
+            let log_objects = entries.iter().filter(|entry| matches!(entry.item, IngestLogItem::LogObject { .. }));
+            let paths = Vec::from_iter(log_objects.filter_map(|it| Some(format!("blobs/{}.v1", it.item.head()?.0))));
             lose_all(rig, &paths).await?;
             rig.cluster.order(Order::WriteOff).await?;
             sleep(3 * SECOND).await;
@@ -273,14 +281,18 @@ fn nor_do_packs_that_held_the_end_of_one_stream_and_the_start_of_the_next() {
     }
 }
 
-/// The lost blobs of a scene, by the bits of its seed. `None` if every seat's checkpoint has passed the last pack.
+/// The lost blobs of a scene, by the bits of its seed. `None` if every worker's checkpoint has passed the last log
+/// object.
 fn choose_losses(state: &State, seed: u64) -> Result<Option<BTreeSet<BlobId>>> {
     let [has_checkpoints, has_receipts, has_traces] = [!seed.is_multiple_of(3), seed % 3 != 1, seed.is_multiple_of(2)];
-    let resumes = || state.groups.iter().map(|(_, holding)| &holding.resume);
-    let needed = state.feed.since(resumes().map(|it| it.receipts_position).min().unwrap()).context("no feed")?;
-    let is_pack = |item: &FeedItem| matches!(item, FeedItem::Pack { .. });
-    let Some(last_ns) = needed.iter().rfind(|it| is_pack(&it.item)).map(|it| it.at.time_ns) else { return Ok(None) };
-    let recent = needed.iter().filter(|it| it.at.time_ns > last_ns - SECOND_NS && (has_receipts || is_pack(&it.item)));
+    let resumes = || state.host_partitions.iter().map(|(_, holding)| &holding.resume);
+    let needed = state.ingest_log.since(resumes().map(|it| it.receipts_position).min().unwrap()).context("no feed")?;
+    let is_log_object = |item: &IngestLogItem| matches!(item, IngestLogItem::LogObject { .. });
+    let Some(last_ns) = needed.iter().rfind(|it| is_log_object(&it.item)).map(|it| it.at.time_ns) else {
+        return Ok(None);
+    };
+    let recent =
+        needed.iter().filter(|it| it.at.time_ns > last_ns - SECOND_NS && (has_receipts || is_log_object(&it.item)));
     let mut lost = BTreeSet::from_iter(recent.filter_map(|entry| Some(entry.item.head()?.0)));
     lost.extend(resumes().filter_map(|resume| match resume.start {
         Start::Checkpoint { blob, .. } if has_checkpoints => Some(blob),
@@ -291,9 +303,9 @@ fn choose_losses(state: &State, seed: u64) -> Result<Option<BTreeSet<BlobId>>> {
     Ok(Some(lost))
 }
 
-/// The last packs go with checkpoints, receipts or traces. Their shipments come again in any order, before the write-off
-/// or after it, while the agents are cut off or have ended.
-/// Returns whether any pack could still be lost so long after the cut.
+/// The last log objects go with checkpoints, receipts or traces. Their shipments come again in any order, before the
+/// write-off or after it, while the agents are cut off or have ended.
+/// Returns whether any log object could still be lost so long after the cut.
 fn lose_much_and_repeat(seed: u64, wait: Duration) -> Result<bool> {
     let (have_ended, repeats_early, mut is_staged) = (seed % 12 < 6, seed % 24 < 12, false);
     let script = async |rig: &Rig| {
@@ -316,7 +328,7 @@ fn lose_much_and_repeat(seed: u64, wait: Duration) -> Result<bool> {
         rig.cluster.servers.iter().for_each(|server| server.release());
         let repeat = async || {
             for share in [0.1, 0.3, 1.0] {
-                rig.fleet.uplink.repeat_latest_if(|_| rig.world.dice.chance(share)).await;
+                rig.fleet.uplink.repeat_latest_if(|_| rig.world.rng.chance(share)).await;
             }
         };
         sleep(10 * SECOND).await;
@@ -344,14 +356,14 @@ fn lose_much_and_repeat(seed: u64, wait: Duration) -> Result<bool> {
 }
 
 fn no_span_is_stored_or_counted_twice(seeds: std::ops::Range<u64>) {
-    // Each run is judged in full, and each seed must lose its packs in one.
+    // Each run is judged in full, and each seed must lose its log objects in one.
     let judge = |seed: u64| {
         for fifths in (1..=2 + seed as u32 % 5).rev() {
             if lose_much_and_repeat(seed, SECOND * fifths / 5)? {
                 return Ok(());
             }
         }
-        bail!("no pack was left to lose")
+        bail!("no log object was left to lose")
     };
     let failures = Vec::from_iter(seeds.filter_map(|it| Some(format!("seed {it}: {:#}", judge(it).err()?))));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
@@ -389,7 +401,7 @@ fn a_backlog_that_was_never_sent_outlasts_its_agents_restart_and_a_write_off_of_
     let (mut unsent_ns, mut hosts) = (0..0, Vec::new());
     let script = async |rig: &Rig| {
         sleep(WARM).await;
-        // The others move the feed on, beyond the time of the backlog.
+        // The others move the ingest log on, beyond the time of the backlog.
         hosts.extend(rig.fleet.agents.iter().step_by(2).map(|(host, _)| Name::new(&host.address)));
         hosts.iter().for_each(|&host| rig.fleet.uplink.set_host_cut(host, true));
         // The first attempts fail, but an agent cannot know that they were not stored.
@@ -469,7 +481,7 @@ fn the_services_counters_go_on_past_a_lost_segment() {
     let script = async |rig: &Rig| {
         sleep(10 * SECOND).await;
         let leader = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
-        let uncounted = |it: &State| it.segments.next_sequence() - it.oversight.counted.next_sequence.unwrap_or(0);
+        let uncounted = |it: &State| it.segments.next_sequence() - it.alerting.counted.next_sequence.unwrap_or(0);
         // Just after one count, the next is seconds away.
         for has_uncounted in [true, false, true] {
             while (leader.read(uncounted) > 0) != has_uncounted {
@@ -480,7 +492,7 @@ fn the_services_counters_go_on_past_a_lost_segment() {
         let catalog = rig.cluster.any().catalog().context("it is down")?;
         sleep(40 * SECOND).await;
         counted.extend(
-            catalog.read(|state| [state.oversight.counted.next_sequence.unwrap(), state.segments.next_sequence()]),
+            catalog.read(|state| [state.alerting.counted.next_sequence.unwrap(), state.segments.next_sequence()]),
         );
         rig.cluster.order(Order::WriteOff).await
     };

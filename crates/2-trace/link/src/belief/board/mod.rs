@@ -7,9 +7,9 @@ mod evidence;
 mod reuse;
 mod sequels;
 
+use super::ambiguity::HighAmbiguity;
 use super::event::{Event, NEVER_NS};
 use super::handover::Handovers;
-use super::haze::Haze;
 use super::inputs::Inputs;
 use super::lane::{Lane, Offers, place_from};
 use super::last_calls::LastCall;
@@ -43,7 +43,7 @@ pub struct Board {
     pub strays: Offers,
     /// The undecided calls that failed, by their ends, when last gathered.
     pub failures: Vec<(i64, Slot)>,
-    /// In a haze, the calls on offer that have lately returned, by their ends.
+    /// In high ambiguity, the calls on offer that have lately returned, by their ends.
     pub returns: Vec<(i64, Slot)>,
     pub last_calls: Vec<LastCall>,
     /// By class.
@@ -60,7 +60,7 @@ pub struct Board {
     pub delay_watch: DelayWatch,
     pub watermark_ns: i64,
     pub open_requests: usize,
-    pub haze: Haze,
+    pub ambiguity: HighAmbiguity,
     /// Some open requests bid as crowds, with no paths of their own.
     pub has_crowds: bool,
     /// Calls from here on may be those of young requests, which do not bid yet.
@@ -109,7 +109,7 @@ impl Board {
     fn reprice(&mut self, heat_kept: f32, is_cold: bool) -> f32 {
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.offers.is_empty());
         lanes
-            .map(|lane| lane.reprice(&mut self.events, self.unbid_ns, heat_kept, is_cold, self.haze))
+            .map(|lane| lane.reprice(&mut self.events, self.unbid_ns, heat_kept, is_cold, self.ambiguity))
             .fold(0.0, f32::max)
     }
 

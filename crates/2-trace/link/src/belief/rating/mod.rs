@@ -82,7 +82,7 @@ impl Belief {
             backlog: log_count(history.backlog),
             unwanted_calls: log_share(mean(history.unwanted)),
             leftovers: log_share(mean(history.leftovers)),
-            haze: f32::from(self.board.haze.is_thick),
+            ambiguity: f32::from(self.board.ambiguity.is_thick),
             full_pool: f32::from(self.board.handovers.is_common()),
             exhaustion: f32::from(self.effort.is_exhausted(self.board.work)),
             sharpness: -log_share(calls_per_ns * self.model.shapes.typical_ns),

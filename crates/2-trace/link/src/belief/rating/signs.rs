@@ -13,7 +13,7 @@ signs! {
         unwanted_calls,
         /// For each request: calls given no parent, though their class mostly has one.
         leftovers,
-        haze,
+        ambiguity,
         full_pool,
         exhaustion,
         /// The fewer calls start within a typical gap, the more of the errors come from what the model lacks.

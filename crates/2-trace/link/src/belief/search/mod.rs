@@ -38,7 +38,7 @@ pub struct Search<'a> {
     is_closed: bool,
     /// Less likely moves are not tried, unless their step has a wait of its own.
     likelihood_min: f32,
-    /// In a haze, the earliest return that could have set off its response.
+    /// In high ambiguity, the earliest return that could have set off its response.
     landing_ns: Option<i64>,
     last_call: Option<LastCall>,
     /// How many calls the paths in the beam have made.
@@ -63,7 +63,7 @@ impl<'a> Search<'a> {
         // A call may have failed since the root was fixed.
         root.has_failure = !root.is_at_start();
         graph.begin(root, board.events.len(), breadth.cutoff, &track.lattice);
-        graph.allows_for_lost = board.haze.is_thick;
+        graph.allows_for_lost = board.ambiguity.is_thick;
         track.lattice.withdraw(board);
         track.note_search(is_closed, board.watermark_ns);
         let likelihood_min = breadth.likelihood_share_min / model.shapes.typical_ns;

@@ -273,7 +273,7 @@ impl<'a> Search<'a> {
         let (gaps, reach_ns) = trouble.retry_gaps(self.model.is_retry_stalled(trouble, opening.from_ns));
         let mut odds = Odds::new(trouble.probability(self.method, reaction), 0.0, gaps, Some(opening.cursor.state));
         odds.is_slow = true;
-        odds.gap_min_ns = if self.board.haze.is_thick { trouble.backoff_min_ns as i64 } else { 0 };
+        odds.gap_min_ns = if self.board.ambiguity.is_thick { trouble.backoff_min_ns as i64 } else { 0 };
         odds.hints = Some(&trouble.hints).filter(|hints| hints.are_useful());
         if !self.is_closed {
             self.keep_waiting(&opening, [odds]);

@@ -42,8 +42,8 @@ const WAIT_FACTOR: f32 = 20.0;
 const STRICT_UNANCHORED_WEIGHT: f32 = 1e-3;
 /// A request that fails often leaves calls behind, whatever its plan.
 const OUTLIVES_FAILED_MIN: f32 = 0.2;
-/// With no neighbour to go by, a forecast knows only the gaps of all times, so in a haze it yields to those of its own.
-/// So does one that is doubted.
+/// With no neighbour to go by, a forecast knows only the gaps of all times, so in high ambiguity it yields to those of
+/// its own. So does one that is doubted.
 const UNAIDED_LAG_FACTOR: f32 = 0.3;
 /// A path's first calls are too few to be a run, and their gains pay for a step never seen.
 const RUN_DEPTH_MIN: usize = 4;
@@ -112,7 +112,8 @@ impl<'a> Search<'a> {
         };
         let offers_max = if odds.is_slow { SLOW_OFFERS_MAX } else { self.breadth.offers_max };
         let ends_from_ns = self.earliest_useful_end_ns(opening, odds);
-        // A haze cannot afford the calls that outlive the request, unless the step is known to leave them behind.
+        // High ambiguity cannot afford the calls that outlive the request, unless the step is known to leave them
+        // behind.
         let is_pruned = self.landing_ns.is_some() && odds.outlives < OUTLIVES_FAILED_MIN;
         let ends_until_ns = if is_pruned { self.end_ns } else { NEVER_NS };
         let scale = opening.factor * odds.probability * hint_max;
@@ -149,7 +150,7 @@ impl<'a> Search<'a> {
             }
             let event = &self.board[call];
             let is_useful = (event.end_ns >= ends_from_ns || event.failed) && event.end_ns <= ends_until_ns;
-            // In a haze most are useless, and not worth a look at their density.
+            // In high ambiguity most are useless, and not worth a look at their density.
             if !is_useful && count >= QUEUE_JUMPERS && self.landing_ns.is_some() {
                 place += 1;
                 continue;
@@ -313,7 +314,7 @@ impl<'a> Search<'a> {
         let Some(release) = opening.release.filter(|_| !odds.is_slow) else { return 1.0 };
         let ratio = self.board.reuse.ratio(&release, gap_ns);
         // A lag that is trusted has said some of the same, and firm bids make more of what is counted twice.
-        match (self.board.haze.is_thick, self.model.spells.doubts_lag(opening.from_ns)) {
+        match (self.board.ambiguity.is_thick, self.model.spells.doubts_lag(opening.from_ns)) {
             (_, true) => ratio,
             (true, false) => ratio.sqrt(),
             (false, false) => (ratio * ratio.sqrt()).sqrt(),
@@ -347,7 +348,7 @@ impl<'a> Search<'a> {
             self.board.name_ratio(call, [self.request, opening.cursor.chain]) * self.skipped(opening, event.start_ns);
         let likelihood = likelihood * named;
         // At its true price an unclaimed call is worth so much that any path through it would push the right one out.
-        let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns * self.board.haze.price_share_min());
+        let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns * self.board.ambiguity.price_share_min());
         let is_stray = is_next && !event.is_witnessed();
         let rivals = if is_stray { event.rivals(0.0).max(STRAY_PRICE_SHARE * rivals) } else { rivals };
         let rivals = self.price_in_run(rivals, event.best_move);

@@ -1,4 +1,4 @@
-//! In a haze, weighs nearly every path of the requests that make their calls one at a time.
+//! In high ambiguity, weighs nearly every path of the requests that make their calls one at a time.
 //!
 //! A beam loses the true path of a loop within a few steps. But where the lag tells nothing, a gap's density depends
 //! only on its time, and is the same for every request. The `web` holds those densities once. A request's sums, along its
@@ -47,7 +47,7 @@ const AGAIN_ALLOWANCE_SHARE: f32 = 0.7;
 /// The faintest arc kept, as a multiple of the search's cutoff.
 const BELIEF_MIN_FACTOR: f32 = 2.0;
 
-/// Several megabytes, kept from round to round while a haze lasts.
+/// Several megabytes, kept from round to round while high ambiguity lasts.
 #[derive(Default)]
 pub struct Buffers {
     rows: Rows,
@@ -67,11 +67,11 @@ impl Belief {
     /// Call it before a round's other searches, which pass over the requests that it takes.
     pub(super) fn search_chains(&mut self) {
         let Belief { model, board, tracks, sums, effort, trellis: buffers, .. } = self;
-        if !board.haze.is_thick && !board.has_crowds {
+        if !board.ambiguity.is_thick && !board.has_crowds {
             return;
         }
         tracks.iter_mut().filter(|track| track.closed_searches == 0).for_each(|track| track.chained_ns = None);
-        let is_wanted = board.haze.is_thick && model.spells.often_doubts_lag() && !board.clock.is_coarse();
+        let is_wanted = board.ambiguity.is_thick && model.spells.often_doubts_lag() && !board.clock.is_coarse();
         let reuse = std::mem::take(&mut board.reuse);
         match is_wanted.then(|| Trellis::new(tracks, model, &reuse, board, effort, buffers)).flatten() {
             Some(mut trellis) => trellis.run(tracks, board, sums),
@@ -169,7 +169,7 @@ impl<'a> Trellis<'a> {
         let held: Vec<_> = track.lattice.call_claims().iter().map(|claim| claim.call).collect();
         track.lattice.withdraw(board);
         held.into_iter().for_each(|call| self.web.reprice(call, board));
-        let cutoff = self.effort.breadth(Scope::Hazy, board.work).cutoff as f32;
+        let cutoff = self.effort.breadth(Scope::Ambiguous, board.work).cutoff as f32;
         self.bridge.build(&board[track.request], chain, &mut self.web, cutoff);
         let (request, bridge, belief_min) = (track.request, &*self.bridge, BELIEF_MIN_FACTOR * cutoff);
         let traced = Traced { request, has_failed: board[request].failed, chain, bridge, belief_min };

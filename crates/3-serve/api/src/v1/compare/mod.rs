@@ -122,9 +122,9 @@ pub struct Compared {
 #[utoipa::path(get, path = "/api/v1/compare", params(CompareQuery),
     responses((status = OK, body = Compared), (status = "default", body = Problem)))]
 pub(super) async fn compare(State(sources): Shared, Query(query): Query<CompareQuery>) -> Answer<Compared> {
-    let (pulse, unread) = (sources.pulse().await?, Unread::default());
-    let period = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
-    let survey = sets::survey(&sources, &query, period, pulse.now_ns, &unread).await?;
+    let (status_snapshot, unread) = (sources.status_snapshot().await?, Unread::default());
+    let period = Period::asked(query.since, query.until, USUAL_PERIOD, status_snapshot.now_ns)?;
+    let survey = sets::survey(&sources, &query, period, status_snapshot.now_ns, &unread).await?;
     let mut entries = survey.entries();
     let mut compared = Compared::at(&sources, &survey, 0, period, &unread).await?;
     let (mut not_compared, mut tries) = (Vec::new(), 1);
@@ -146,8 +146,10 @@ pub(super) async fn compare(State(sources): Shared, Query(query): Query<CompareQ
         }
     }
     entries.truncate(ENTRIES_MAX);
-    let mut coverage = pulse.coverage(period, None, &unread);
-    coverage.partial_because.extend(sources.removals(pulse.now_ns).of_search(period.since_ns(), &Default::default()));
+    let mut coverage = status_snapshot.coverage(period, None, &unread);
+    coverage
+        .partial_because
+        .extend(sources.removals(status_snapshot.now_ns).of_search(period.since_ns(), &Default::default()));
     let compared = Compared { entries, entries_not_compared: not_compared, coverage, ..compared };
     let (headline, detail) = compared.in_words(query.by);
     let preface = match (&query.entry_service, &compared.entry) {

@@ -9,9 +9,9 @@ use utoipa::ToSchema;
 use super::{Answered, Attribute, Question, up_to};
 use crate::Period;
 use crate::problem::Problem;
-use crate::pulse::Pulse;
 use crate::reads::Unread;
 use crate::sources::Sources;
+use crate::status_snapshot::StatusSnapshot;
 use crate::v1::{Coverage, Place, TraceSummary};
 
 const USUAL_TRACES: usize = 20;
@@ -76,11 +76,17 @@ impl Sources {
         Ok((shown, found.next))
     }
 
-    pub(crate) fn coverage_of(&self, spans: &Spans, period: Period, pulse: &Pulse, unread: &Unread) -> Coverage {
-        let mut coverage = pulse.coverage(period, None, unread);
+    pub(crate) fn coverage_of(
+        &self,
+        spans: &Spans,
+        period: Period,
+        status_snapshot: &StatusSnapshot,
+        unread: &Unread,
+    ) -> Coverage {
+        let mut coverage = status_snapshot.coverage(period, None, unread);
         coverage
             .partial_because
-            .extend(self.removals(pulse.now_ns).of_search(period.since_ns(), &filter(spans, period)));
+            .extend(self.removals(status_snapshot.now_ns).of_search(period.since_ns(), &filter(spans, period)));
         coverage
     }
 }

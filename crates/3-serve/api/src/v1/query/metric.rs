@@ -7,9 +7,9 @@ use utoipa::ToSchema;
 
 use super::{Answered, Attribute, Question, up_to};
 use crate::problem::Problem;
-use crate::pulse::Pulse;
 use crate::reads::Unread;
 use crate::sources::Sources;
+use crate::status_snapshot::StatusSnapshot;
 
 const USUAL_STEPS: u64 = 60;
 pub(crate) const STEPS_MAX: usize = 1_000;
@@ -131,7 +131,7 @@ pub(super) async fn add_to(
     sources: &Sources,
     query: &Query,
     question: &Question,
-    pulse: &Pulse,
+    status_snapshot: &StatusSnapshot,
     unread: &Unread,
 ) -> Result<(), Problem> {
     let (period, limit) = (answer.period, up_to("limit", question.limit, USUAL_SERIES, SERIES_MAX)?);
@@ -147,7 +147,7 @@ pub(super) async fn add_to(
         series_left_out: measured.left_out,
         spans: measured.spans,
         sampled_one_in: measured.one_in,
-        settled_until_ms: pulse.settled_until_ms(0),
+        settled_until_ms: status_snapshot.settled_until_ms(0),
     });
     Ok(())
 }

@@ -166,9 +166,9 @@ pub(super) async fn query(
     Query(question): Query<Question>,
 ) -> Result<Json<Answered>, QueryProblem> {
     let text = question.q.as_deref().unwrap_or_default();
-    let (Parsed { query, warnings }, pulse) = (parse(text, &keys)?, sources.pulse().await?);
+    let (Parsed { query, warnings }, status_snapshot) = (parse(text, &keys)?, sources.status_snapshot().await?);
     let (period, unread) =
-        (Period::asked(question.since, question.until, USUAL_PERIOD, pulse.now_ns)?, Unread::default());
+        (Period::asked(question.since, question.until, USUAL_PERIOD, status_snapshot.now_ns)?, Unread::default());
     let mut answer = Answered {
         period,
         traces: Vec::new(),
@@ -179,11 +179,11 @@ pub(super) async fn query(
         coverage: Coverage::default(),
     };
     match query.metric {
-        Some(_) => metric::add_to(&mut answer, &sources, &query, &question, &pulse, &unread).await?,
+        Some(_) => metric::add_to(&mut answer, &sources, &query, &question, &status_snapshot, &unread).await?,
         None => matches::add_to(&mut answer, &sources, &query.spans, &question, &unread).await?,
     }
     let oldest = answer.next.as_ref().and(answer.traces.last());
     let reached = Period { since_ms: oldest.map_or(period.since_ms, |oldest| oldest.trace.start_ms), ..period };
-    answer.coverage = sources.coverage_of(&query.spans, reached, &pulse, &unread);
+    answer.coverage = sources.coverage_of(&query.spans, reached, &status_snapshot, &unread);
     Ok(Json(answer))
 }

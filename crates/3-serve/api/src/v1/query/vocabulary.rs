@@ -98,7 +98,7 @@ impl Sources {
 #[utoipa::path(get, path = "/api/v1/query/fields", params(FieldsQuery),
     responses((status = OK, body = Vec<FieldView>), (status = "default", body = Problem)))]
 pub(in crate::v1) async fn fields(State(sources): Shared, Query(query): Query<FieldsQuery>) -> Answer<Vec<FieldView>> {
-    let period = Period::asked(query.since, query.until, USUAL_PERIOD, sources.pulse().await?.now_ns)?;
+    let period = Period::asked(query.since, query.until, USUAL_PERIOD, sources.status_snapshot().await?.now_ns)?;
     let view = |field: Field| Some(FieldView { name: field.name().into(), kind: field.kind()?.word() });
     Ok(Json(sources.fields(period).await?.into_iter().filter_map(view).collect()))
 }
@@ -113,10 +113,10 @@ pub(in crate::v1) async fn values(
     State(sources): Shared,
     Query(query): Query<ValuesQuery>,
 ) -> Result<Response, Problem> {
-    let pulse = sources.pulse().await?;
-    let period = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
+    let status_snapshot = sources.status_snapshot().await?;
+    let period = Period::asked(query.since, query.until, USUAL_PERIOD, status_snapshot.now_ns)?;
     let name = query.field.as_deref().unwrap_or("name");
     let field = Field::named(name).ok_or_else(|| Problem::invalid(format!("`{name}` is no field")))?;
     let values = Vec::from_iter(sources.values(field, None, period).await?.iter().map(Value::literal));
-    Ok(declaring(&pulse.coverage(period, None, &Unread::default()).partial_because, Json(values)))
+    Ok(declaring(&status_snapshot.coverage(period, None, &Unread::default()).partial_because, Json(values)))
 }

@@ -116,8 +116,8 @@ struct Change {
 #[utoipa::path(get, path = "/api/v1/releases", params(ReleasesQuery),
     responses((status = OK, body = Releases), (status = "default", body = Problem)))]
 pub(super) async fn releases(State(sources): Shared, Query(query): Query<ReleasesQuery>) -> Answer<Releases> {
-    let (pulse, unread) = (sources.pulse().await?, Unread::default());
-    let period = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
+    let (status_snapshot, unread) = (sources.status_snapshot().await?, Unread::default());
+    let period = Period::asked(query.since, query.until, USUAL_PERIOD, status_snapshot.now_ns)?;
     let (service, [labels, through]) =
         (query.service.as_deref(), [&query.label, &query.through].map(|it| Label::pairs(it)));
     let Changes { releases, possible } = match (labels.is_empty(), through.is_empty()) {
@@ -125,8 +125,8 @@ pub(super) async fn releases(State(sources): Shared, Query(query): Query<Release
         (false, true) => sources.releases(service, &labels, period, &unread).await?,
         (false, false) => return Err(Problem::invalid("give `label` or `through`, and not both")),
     };
-    let mut coverage = pulse.coverage(period, None, &unread);
-    coverage.partial_because.extend(sources.removals(pulse.now_ns).of_rollups(period));
+    let mut coverage = status_snapshot.coverage(period, None, &unread);
+    coverage.partial_because.extend(sources.removals(status_snapshot.now_ns).of_rollups(period));
     Ok(Json(Releases { releases, possible, coverage }))
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use reqpath_api::v1::Mood;
 use reqpath_api::{Past, Watch};
-use reqpath_catalog::{EndReason, Oversight, OversightCommand};
+use reqpath_catalog::{Alerting, AlertingCommand, EndReason};
 use reqpath_records::{MILLISECOND_NS, Trace};
 use reqpath_store::MemoryTraces;
 use tokio::time::sleep;
@@ -40,25 +40,25 @@ fn with_stock(mut mesh: Mesh) -> Mesh {
 }
 
 /// It looks every 5 s. An operator may close each incident at once.
-async fn watched(traces: &[Trace], closes: bool) -> Oversight {
+async fn watched(traces: &[Trace], closes: bool) -> Alerting {
     watched_beside(traces, &[], closes).await
 }
 
-async fn watched_beside(traces: &[Trace], unended: &[Trace], closes: bool) -> Oversight {
+async fn watched_beside(traces: &[Trace], unended: &[Trace], closes: bool) -> Alerting {
     let round_of = |trace: &Trace| (trace.root().start_ns - START_NS) / (5_000 * MILLISECOND_NS);
     let (store, stage) = (Arc::new(MemoryTraces::new([])), Stage::begin());
-    let (mut watch, mut oversight) = (Watch::new(store.clone(), stage.clone()), Oversight::default());
+    let (mut watch, mut alerting) = (Watch::new(store.clone(), stage.clone()), Alerting::default());
     for more in traces.chunk_by(|a, b| round_of(a) == round_of(b)) {
         sleep(Duration::from_secs(5)).await;
         store.add(more);
         stage.hold(unended);
-        let mut commands = watch.look_around(Past::of(&oversight)).await.unwrap();
+        let mut commands = watch.look_around(Past::of(&alerting)).await.unwrap();
         commands.extend(
-            oversight.ongoing().filter(|_| closes).map(|it| OversightCommand::Close { id: it.id, until_ms: it.id }),
+            alerting.ongoing().filter(|_| closes).map(|it| AlertingCommand::Close { id: it.id, until_ms: it.id }),
         );
-        commands.into_iter().for_each(|command| oversight.apply(command).unwrap());
+        commands.into_iter().for_each(|command| alerting.apply(command).unwrap());
     }
-    oversight
+    alerting
 }
 
 async fn outline(mesh: Mesh) -> Vec<String> {
@@ -89,7 +89,7 @@ async fn a_slowdown_that_began_with_a_graver_fault_outlasts_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mended_service_is_cleared_while_another_is_accused_with_a_hedge() {
+async fn a_fixed_service_is_cleared_while_another_is_accused_with_a_hedge() {
     let faults = [fault("pay", Effect::Errors, [(35..55, 0.6)]), fault("gateway", Effect::Rejects, [(60..EVER, 0.7)])];
     assert_eq!(outline(shop(1, 10.0, faults)).await, ["pay AllClear", "gateway goes on"]);
 }
@@ -153,11 +153,11 @@ async fn a_restored_cluster_declares_none_for_the_requests_of_its_backup() {
     let traces = play(0..45, |tick| [hop("web", "GET /", 5).failing_if(tick >= 380)]);
     for (restored_ms, is_declared) in [(0, true), (START_NS / MILLISECOND_NS + 45_000, false)] {
         let mut watch = Watch::new(Arc::new(MemoryTraces::new(&traces)), Stage::begin());
-        let (mut oversight, mut commands) = (Oversight::default(), Vec::new());
-        oversight.restored_ms = restored_ms;
+        let (mut alerting, mut commands) = (Alerting::default(), Vec::new());
+        alerting.restored_ms = restored_ms;
         sleep(Duration::from_secs(46)).await;
         for _ in 0..15 {
-            commands.extend(watch.look_around(Past::of(&oversight)).await.unwrap());
+            commands.extend(watch.look_around(Past::of(&alerting)).await.unwrap());
             sleep(Duration::from_secs(2)).await;
         }
         assert_eq!(!commands.is_empty(), is_declared);
@@ -168,8 +168,8 @@ async fn a_restored_cluster_declares_none_for_the_requests_of_its_backup() {
 async fn a_closed_slowdown_comes_back_only_if_it_gets_worse() {
     let own_ms = |second| [5, 100, 900][usize::from(second >= 60) + usize::from(second >= 900)];
     let traces = play(0..940, |tick| [hop("web", "GET /", own_ms(tick / 10))]);
-    let oversight = watched(&traces, true).await;
-    assert_eq!(Vec::from_iter(oversight.incidents.iter().map(|it| second_of(it.since_ms))), [60, 900]);
+    let alerting = watched(&traces, true).await;
+    assert_eq!(Vec::from_iter(alerting.incidents.iter().map(|it| second_of(it.since_ms))), [60, 900]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -306,7 +306,7 @@ async fn an_outage_soon_after_a_closed_one_gets_its_own_eight_minutes_later() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_breaker_that_closes_after_its_callees_mend_gets_none() {
+async fn a_breaker_that_closes_after_its_callees_fix_gets_none() {
     for (mended, closed) in [(1_040, 1_060), (1_000, 1_050), (1_080, 1_180), (930, 1_400), (2_700, 2_740)] {
         let traces = play(0..closed / 10 + 50, |tick| {
             [0, 1].map(|n| {

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use reqpath_api::v1::{Finding, OverviewQuery};
 use reqpath_api::{Health, Measure, Past, Watch};
 use reqpath_assemble::ClockReport;
-use reqpath_catalog::{Incident, Oversight};
+use reqpath_catalog::{Alerting, Incident};
 use reqpath_link::InstanceReport;
 use reqpath_records::status::Status;
 use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS, Stuck, Trace};
@@ -105,19 +105,19 @@ impl Replay {
         traces.sort_by_key(|it| it.root().last_ns());
 
         let (store, stage) = (Arc::new(MemoryTraces::new([])), Stage::begin());
-        let (mut watch, mut oversight) = (Watch::new(store.clone(), stage.clone()), Oversight::default());
+        let (mut watch, mut alerting) = (Watch::new(store.clone(), stage.clone()), Alerting::default());
         let mut unended = &traces[..];
         for second in (2..=mesh.seconds).step_by(2) {
             sleep(Duration::from_secs(2)).await;
             let heard_ns = START_NS + (second - 1) * SECOND_NS;
             store.add(unended.split_off(..unended.partition_point(|it| it.root().last_ns() <= heard_ns)).unwrap());
             *stage.stuck.lock() = stuck_in(unended, heard_ns);
-            let commands = watch.look_around(Past::of(&oversight)).await.unwrap();
-            commands.into_iter().for_each(|command| oversight.apply(command).unwrap());
+            let commands = watch.look_around(Past::of(&alerting)).await.unwrap();
+            commands.into_iter().for_each(|command| alerting.apply(command).unwrap());
             let ended_at =
                 |at: usize, it: &Incident| replay.incidents.get(at).and_then(|it| it.1).or(it.end.map(|_| second));
             replay.incidents =
-                oversight.incidents.iter().enumerate().map(|(at, it)| (it.clone(), ended_at(at, it))).collect();
+                alerting.incidents.iter().enumerate().map(|(at, it)| (it.clone(), ended_at(at, it))).collect();
             if second >= 30 && second % 4 == 0 {
                 let length = LENGTHS_S[second as usize / 4 % LENGTHS_S.len()];
                 let query = OverviewQuery { since: format!("{length}s").parse().ok(), ..OverviewQuery::default() };

@@ -1,0 +1,105 @@
+//! Tells the catalog that this node is alive, how far it has linked and whom it cannot reach.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use reqpath_blobs::BUCKET;
+use reqpath_catalog::{Command, HEARTBEAT_INTERVAL, Heartbeat, Join, LEVEL, ProposeError, Rejection, Standing};
+use reqpath_platform::{NodeId, Pressure, PressureGauge};
+use reqpath_records::SECOND_NS;
+use tokio::time::Instant;
+
+use crate::Context;
+use crate::exchange::Exchange;
+use crate::pipeline::{Assembled, CurrentLease, Lease};
+
+const PROBE_LIMIT: Duration = Duration::from_millis(400);
+/// Copies of log objects go before fragments, so on full links a long lead of the agents would starve the sealing.
+const CONGESTED_LEAD_NS: i64 = 3 * SECOND_NS;
+const LOAD_WINDOW: Duration = Duration::from_secs(2);
+
+/// The share of the last window in which the busiest stage was computing.
+struct Load {
+    since: Instant,
+    busy_times: [Duration; 3],
+    percent: u8,
+}
+
+impl Load {
+    fn measure(&mut self, context: &Context) -> u8 {
+        let (window, busy_times) = (self.since.elapsed(), context.busy_times());
+        if window >= LOAD_WINDOW {
+            let busiest = busy_times.iter().zip(self.busy_times).map(|(&now, before)| now - before).max();
+            let percent = (100.0 * busiest.unwrap_or_default().div_duration_f64(window)) as u8;
+            *self = Load { since: Instant::now(), busy_times, percent };
+        }
+        self.percent
+    }
+}
+
+pub(crate) async fn run(context: Arc<Context>, current: CurrentLease, address: String, url: String) {
+    let mut load = Load { since: Instant::now(), busy_times: context.busy_times(), percent: 0 };
+    let mut gauge = PressureGauge::default();
+    loop {
+        let (node, incarnation, lease) = (context.node, context.incarnation(), current.get());
+        let mut cannot_reach = if lease.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
+        cannot_reach.extend(context.blobs.store_write_fault().map(|_| BUCKET));
+        let applied = *context.catalog.applied().borrow();
+        let heartbeat = Heartbeat {
+            node,
+            incarnation,
+            applied_index: applied.index,
+            applied_ns: applied.time_ns,
+            cannot_reach,
+            work: lease
+                .map(|lease| standing(&lease, load.measure(&context), gauge.note(context.platform.machine.memory()))),
+        };
+        let outcome = context.catalog.propose(Command::Heartbeat(heartbeat)).await;
+        // The controller must not take it for a node of the release that it ran before.
+        let is_mistaken =
+            context.catalog.read(|state| state.settings.profile(node).is_some_and(|it| it.level != LEVEL));
+        if matches!(outcome, Err(ProposeError::Rejected(Rejection::UnknownNode))) && !is_mistaken {
+            let (address, url, cores) = (address.clone(), url.clone(), context.cores() as u32);
+            // If this fails, the next heartbeat is turned away too.
+            let _ = context
+                .catalog
+                .join(Join { node, incarnation, address, url, cores, level: reqpath_catalog::LEVEL })
+                .await;
+        }
+        let _ = tokio::time::timeout(HEARTBEAT_INTERVAL, context.send_heartbeat_now.notified()).await;
+    }
+}
+
+fn standing(Lease { main, live_pipeline }: &Lease, busy_percent: u8, memory: Pressure) -> Standing {
+    let Assembled { view, horizon_ns, slowest_ns, .. } = *main.assembled.lock();
+    let live_pipeline =
+        live_pipeline.lock().as_ref().map(|pipeline| (pipeline.channel(), pipeline.flow.lock().pacing.clone()));
+    let (exchange, is_filling) = (&main.context.exchange, main.context.exchange.is_filling());
+    let takes_until_ns = match is_filling && main.sealing.is_backed_up() {
+        true => Some(slowest_ns),
+        false => exchange.is_congested().then_some(slowest_ns + CONGESTED_LEAD_NS),
+    };
+    let flow = main.flow.lock();
+    let (throttled, pacing) = (flow.throttled.clone(), flow.pacing.clone());
+    Standing {
+        worker_id: main.worker_id,
+        linked_ns: horizon_ns,
+        view,
+        busy_percent,
+        is_filling,
+        memory,
+        throttled,
+        takes_until_ns,
+        main: pacing,
+        live_pipeline,
+    }
+}
+
+/// A node with no worker tries each worker first, so that it does not stall them by rejoining too soon.
+async fn probe(context: &Context) -> Vec<NodeId> {
+    let workers: Vec<_> = context.catalog.read(|state| state.roster.workers().map(|(_, it)| it.clone()).collect());
+    let probes = workers.iter().map(|peer| Exchange::probe(&*context.platform.network, peer, PROBE_LIMIT));
+    let answers = join_all(probes).await;
+    workers.iter().zip(answers).filter(|(_, answered)| !answered).map(|(peer, _)| peer.node).collect()
+}

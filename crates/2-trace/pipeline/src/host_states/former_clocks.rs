@@ -1,0 +1,65 @@
+//! The clocks that timed a host's unsealed spans before its present one. They are in the host states, since a next
+//! owner does not meet the jump again once the batches before it are gone, and only their long requests' spans are
+//! left.
+
+use reqpath_records::{Batch, ClockAnchor, FormerClock, SECOND_NS};
+use serde::{Deserialize, Serialize};
+
+use super::Stored;
+
+/// Between the watermarks of a running agent's batches.
+pub(crate) const BATCH_GAP_NS_MAX: i64 = SECOND_NS;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct FormerClocks {
+    /// Oldest first.
+    pub clocks: Vec<FormerClock>,
+    newest: Option<Dated>,
+}
+
+/// A batch that has an anchor.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Dated(Place, ClockAnchor, i64);
+
+/// The ordinal after its spans, its position in the ingest log, and its offset in the log object.
+type Place = (u64, u64, u32);
+
+fn place(stored: &Stored) -> Place {
+    (stored.ordinals.end, stored.position, stored.bytes.start)
+}
+
+impl Dated {
+    pub fn of(stored: &Stored, batch: &Batch) -> Option<Self> {
+        Some(Dated(place(stored), batch.anchor?, batch.watermark_ns))
+    }
+}
+
+impl FormerClocks {
+    /// Returns whether the clock has jumped. A new linker's batches may have been followed before.
+    pub fn follow(&mut self, batch @ Dated(place, anchor, watermark_ns): Dated) -> bool {
+        if self.newest.is_some_and(|newest| place <= newest.0) {
+            return false;
+        }
+        let Some(Dated((until_ordinal, ..), old, old_watermark_ns)) = self.newest.replace(batch) else { return false };
+        // If the host's own times ran on as usual, it is its reckoning of cluster time that has moved.
+        let has_run_on = (0..BATCH_GAP_NS_MAX).contains(&watermark_ns.saturating_sub(old_watermark_ns));
+        let is_new = self.clocks.last().is_none_or(|last| last.until_ordinal < until_ordinal);
+        let has_jumped = anchor.has_jumped_from(old) && !has_run_on && is_new;
+        if has_jumped {
+            self.clocks.drain(..self.clocks.len().saturating_sub(FormerClock::KEPT_MAX - 1));
+            self.clocks.push(FormerClock { until_ordinal, offset_ns: old.offset_ns });
+        }
+        has_jumped
+    }
+
+    /// The watermark and anchor of the last dated batch, unless a new linker that begins with `next` meets it again.
+    pub fn left_off_before(&self, next: Option<&Stored>) -> Option<(i64, ClockAnchor)> {
+        let Dated(last, anchor, watermark_ns) = self.newest?;
+        next.is_none_or(|next| place(next) > last).then_some((watermark_ns, anchor))
+    }
+
+    pub(super) fn forget_before(&mut self, ordinal: u64) {
+        self.clocks.retain(|clock| clock.until_ordinal > ordinal);
+    }
+}

@@ -1,0 +1,181 @@
+//! When a run of verdicts becomes an incident. It reads no clock.
+//!
+//! A verdict may be wrong once, or right about a hiccup that nobody should be woken for. A hiccup stays in view for as
+//! long as the period that is judged, so seeing it again proves nothing. Anything short of sure failures of users'
+//! requests must therefore harm requests that began well after it was first seen, or else outlast the period.
+
+use std::collections::BTreeMap;
+
+use reqpath_catalog::Charge;
+
+use crate::Period;
+
+/// A look takes in this much at least, and up to a roll-up's grain more. The long one is for services with few requests.
+pub(super) const REACHES_MS: [i64; 2] = [12_000, 120_000];
+pub(super) const GRAIN_MS: i64 = 10_000;
+/// Harm goes on if it shows in a step that began at least this part of a reach after it was first seen.
+const GOES_ON_PARTS: i64 = 3;
+/// Whatever makes an incident must be seen twice, this far apart.
+const CONFIRMED_AFTER_MS: i64 = 1_500;
+/// Nobody is woken for harm that has not shown for this long.
+const OVER_AFTER_MS: i64 = 60_000;
+/// Two rivals may be accused by turns.
+const LOOKS_MISSED_MAX: u32 = 2;
+
+#[derive(Clone, Default)]
+pub(super) struct Accused {
+    pub charge: Charge,
+    /// It would be sure if nobody else were accused.
+    pub is_clear: bool,
+    /// Users' requests or messages that began after this time are harmed.
+    pub felt_after_ms: Option<i64>,
+    /// The steps within which its harm began, and the last that has any. `None` if it is no worse than it was.
+    pub onset: Option<Period>,
+    pub last_hot: Option<Period>,
+    /// Otherwise its harm is older than the steps before the period.
+    pub is_recent: bool,
+    /// The services that pass its trouble on.
+    pub through: Vec<String>,
+}
+
+/// The verdict on a period that ends now.
+pub(super) struct Look {
+    pub period: Period,
+    /// The gravest first.
+    pub accused: Vec<Accused>,
+    pub is_all_clear: bool,
+    pub is_blind: bool,
+    pub requests: u64,
+    pub has_failed_requests: bool,
+}
+
+/// Follows the looks of one reach while there is no incident.
+pub(super) struct Suspicion {
+    reach_ms: i64,
+    /// By service, since in a large fleet somebody always has a hiccup.
+    sightings: BTreeMap<String, Sighting>,
+    /// Who has been surely failing or has gone on, and since when.
+    proven: Option<(String, i64)>,
+}
+
+struct Sighting {
+    first: Period,
+    looks_missed: u32,
+}
+
+pub(super) fn since_ms(time_ms: i64) -> i64 {
+    time_ms.div_euclid(GRAIN_MS) * GRAIN_MS
+}
+
+/// For how long it has been the same service.
+fn lasted_ms(run: &mut Option<(String, i64)>, service: Option<&String>, now_ms: i64) -> Option<i64> {
+    *run = service.map(|service| run.take().filter(|it| it.0 == *service).unwrap_or((service.clone(), now_ms)));
+    run.as_ref().map(|(_, since_ms)| now_ms - since_ms)
+}
+
+impl Accused {
+    pub fn is_over(&self, now_ms: i64) -> bool {
+        self.last_hot.is_some_and(|step| now_ms - step.until_ms > OVER_AFTER_MS)
+    }
+}
+
+impl Suspicion {
+    pub fn new(reach_ms: i64) -> Self {
+        Suspicion { reach_ms, sightings: BTreeMap::new(), proven: None }
+    }
+
+    /// It leaves out every step that began before `after_ms`.
+    pub fn period(&self, now_ms: i64, after_ms: i64) -> Option<Period> {
+        let since_ms = since_ms((now_ms - self.reach_ms).max(after_ms + GRAIN_MS - 1));
+        (since_ms < now_ms).then_some(Period { since_ms, until_ms: now_ms })
+    }
+
+    /// Gives the culprit, if this makes an incident.
+    pub fn weigh(&mut self, Look { period, accused, has_failed_requests, .. }: Look) -> Option<Accused> {
+        self.sightings.values_mut().for_each(|it| it.looks_missed += 1);
+        for Accused { charge, .. } in &accused {
+            let first = self.sightings.get(&charge.service).map_or(period, |it| it.first);
+            self.sightings.insert(charge.service.clone(), Sighting { first, looks_missed: 0 });
+        }
+        self.sightings.retain(|_, it| it.looks_missed <= LOOKS_MISSED_MAX);
+        let Some(accused) = accused.into_iter().next() else {
+            *self = Suspicion::new(self.reach_ms);
+            return None;
+        };
+        let Accused { ref charge, felt_after_ms, .. } = accused;
+        let first = self.sightings[&charge.service].first;
+        let is_proven = charge.is_failing && charge.is_sure && has_failed_requests
+            || felt_after_ms >= Some(first.until_ms + self.reach_ms / GOES_ON_PARTS);
+        let proven_ms = lasted_ms(&mut self.proven, is_proven.then_some(&charge.service), period.until_ms);
+        let has_lasted =
+            period.until_ms - first.until_ms > self.reach_ms + GRAIN_MS && !accused.is_over(period.until_ms);
+        (proven_ms >= Some(CONFIRMED_AFTER_MS) || has_lasted).then_some(accused)
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    /// A message for each look, 2 s apart: sure failures of `A` or `B`, hedged ones of `a`, a `J`ob's, `S`low, `.` all
+    /// clear, or `?`.
+    pub fn looks(messages: &str) -> impl Iterator<Item = Look> {
+        (0..).zip(messages.chars()).map(|(step, message)| Look {
+            period: Period { since_ms: 2_000 * step - 12_000, until_ms: 2_000 * step },
+            accused: Vec::from_iter(message.is_alphabetic().then(|| accused(message))),
+            is_all_clear: message == '.',
+            is_blind: false,
+            requests: 500,
+            has_failed_requests: message != 'J',
+        })
+    }
+
+    pub fn accused(message: char) -> Accused {
+        let (service, is_sure) = (message.to_uppercase().collect(), message.is_uppercase());
+        let charge = Charge { service, is_failing: message != 'S', is_sure, ..Charge::default() };
+        Accused { charge, is_clear: is_sure, ..Accused::default() }
+    }
+
+    fn declared_at(messages: &str) -> Option<usize> {
+        let mut suspicion = Suspicion::new(REACHES_MS[0]);
+        looks(messages).position(|look| suspicion.weigh(look).is_some())
+    }
+
+    #[test]
+    fn sure_failures_are_declared_at_the_second_look_and_the_rest_only_if_they_outlast_a_hiccup() {
+        assert_eq!([".AA", "aAA", "A.A.A", "ABAB"].map(declared_at), [Some(2), Some(2), None, None]);
+        let hiccup = "S".repeat(12);
+        assert_eq!(declared_at(&[&*hiccup; 3].join(".")), None);
+        assert_eq!(["S", "a", "J"].map(|message| declared_at(&message.repeat(20))), [Some(12); 3]);
+    }
+
+    #[test]
+    fn hiccups_of_one_service_after_another_are_no_incident_but_two_rivals_by_turns_are() {
+        assert_eq!(declared_at(&["a", "b", "c"].map(|message| message.repeat(11)).concat().repeat(3)), None);
+        assert_eq!(declared_at(&"ab".repeat(10)), Some(12));
+    }
+
+    #[test]
+    fn harm_that_is_long_over_is_not_declared_for_staying_in_view() {
+        for (until_ms, is_declared) in [(20_000, false), (100_000, true)] {
+            let mut suspicion = Suspicion::new(REACHES_MS[1]);
+            let declared = looks(&"S".repeat(70)).find_map(|mut look| {
+                look.accused[0].last_hot = Some(Period { since_ms: until_ms - GRAIN_MS, until_ms });
+                suspicion.weigh(look)
+            });
+            assert_eq!(declared.is_some(), is_declared);
+        }
+    }
+
+    #[test]
+    fn a_slowdown_is_declared_once_later_requests_are_slow_too() {
+        let declared_at = |last_hot_ms: i64| {
+            let mut suspicion = Suspicion::new(REACHES_MS[0]);
+            looks(&"S".repeat(12)).position(|mut look| {
+                look.accused[0].felt_after_ms = Some(last_hot_ms.min(since_ms(look.period.until_ms - 2_000)));
+                suspicion.weigh(look).is_some()
+            })
+        };
+        assert_eq!([0, 10_000].map(declared_at), [None, Some(7)]);
+    }
+}

@@ -1,0 +1,142 @@
+//! The copies on this node's disk.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reqpath_platform::Disk;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::BlobId;
+use crate::format::{self, BlobFile};
+
+const FOLDER: &str = "blobs";
+/// Without room for its log, a node could not even apply the releases that would free its disk.
+const RESERVE_BYTES_MIN: u64 = 256 << 20;
+/// Past this a stalled disk refuses writes, and so pins no more memory or threads.
+const WRITES_AT_ONCE: usize = 64;
+const READS_AT_ONCE: usize = 64;
+
+/// Peers get a refusal as text, and tell by this one that the disk is full.
+pub(crate) const FULL: &str = "the disk is full, but for its reserve";
+
+/// How much of the disk a write may take.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    #[default]
+    Usual,
+    /// The blob replaces larger ones, so it may take half of the reserve. A full disk could not free itself otherwise.
+    Freeing,
+}
+
+pub(crate) struct LocalStore {
+    disk: Arc<dyn Disk>,
+    reserve_bytes: u64,
+    /// A copy is listed only once it is synced.
+    pub copies: Mutex<BTreeMap<BlobId, Copy>>,
+    writes: Semaphore,
+    writing_bytes: AtomicU64,
+    reads: Semaphore,
+}
+
+pub(crate) struct Copy {
+    pub file_bytes: u64,
+    pub state: CopyState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CopyState {
+    /// It was there at the start, so the table may know better whether it is damaged.
+    Found,
+    Written,
+    /// It is kept until it can be replaced, since its other blocks may be the last good ones.
+    Damaged,
+}
+
+pub(crate) enum ReadError {
+    NotHeld,
+    /// The copy is missing or damaged, and this is the first that is known of it.
+    NewlyBad(io::Error),
+    StillBad(io::Error),
+    /// It says nothing of the copy, as when the process is short of descriptors.
+    Failed(io::Error),
+}
+
+fn path(id: BlobId) -> String {
+    format!("{FOLDER}/{}", format::file_name(id))
+}
+
+impl LocalStore {
+    pub async fn open(disk: Arc<dyn Disk>, reserve_bytes: u64) -> io::Result<Self> {
+        let found = |(name, file_bytes): (String, u64)| {
+            Some((format::parse_file_name(&name)?, Copy { file_bytes, state: CopyState::Found }))
+        };
+        let copies = Mutex::new(disk.list(FOLDER).await?.into_iter().filter_map(found).collect());
+        let (writes, reads) = (Semaphore::new(WRITES_AT_ONCE), Semaphore::new(READS_AT_ONCE));
+        Ok(LocalStore { disk, reserve_bytes, copies, writes, writing_bytes: AtomicU64::new(0), reads })
+    }
+
+    pub fn blob_bytes(&self, id: BlobId) -> Option<u64> {
+        self.copies.lock().get(&id).map(|copy| format::blob_bytes(copy.file_bytes))
+    }
+
+    pub fn is_damaged(&self, id: BlobId) -> bool {
+        self.copies.lock().get(&id).is_some_and(|copy| copy.state == CopyState::Damaged)
+    }
+
+    /// The bytes that blobs may still take, and the disk's size.
+    pub async fn space(&self, claim: Claim) -> io::Result<(u64, u64)> {
+        let (free, total) = self.disk.space().await?;
+        let reserve_bytes = self.reserve_bytes.min(total / 10).max(RESERVE_BYTES_MIN);
+        let kept_bytes = match claim {
+            Claim::Usual => reserve_bytes,
+            Claim::Freeing => reserve_bytes / 2,
+        };
+        Ok((free.saturating_sub(kept_bytes), total))
+    }
+
+    /// Must run to its end, or the file would be unknown until the next start.
+    pub async fn write(&self, file: &BlobFile, claim: Claim) -> io::Result<()> {
+        let _turn = self.writes.try_acquire().map_err(|_| io::Error::other("too many writes wait for the disk"))?;
+        let file_bytes = format::file_bytes(file.bytes());
+        let needed = self.writing_bytes.fetch_add(file_bytes, Relaxed) + file_bytes;
+        let written = match self.space(claim).await {
+            Ok((available, _)) if available >= needed => self.disk.write(&path(file.id), file.parts()).await,
+            Ok(_) => Err(ErrorKind::StorageFull.into()),
+            Err(cause) => Err(cause),
+        };
+        self.writing_bytes.fetch_sub(file_bytes, Relaxed);
+        written?;
+        self.copies.lock().insert(file.id, Copy { file_bytes, state: CopyState::Written });
+        Ok(())
+    }
+
+    pub async fn read(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, ReadError> {
+        let bytes = self.blob_bytes(id).filter(|&bytes| range.start <= range.end && range.end <= bytes);
+        let (bytes, path) = (bytes.ok_or(ReadError::NotHeld)?, path(id));
+        let _turn = self.reads.acquire().await;
+        let read = format::read_checked(id, bytes, range, |ranges| self.disk.read_ranges(&path, ranges)).await;
+        read.map_err(|cause| {
+            if !matches!(cause.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound) {
+                return ReadError::Failed(cause);
+            }
+            let mut copies = self.copies.lock();
+            let Some(copy) = copies.get_mut(&id) else { return ReadError::NotHeld };
+            match std::mem::replace(&mut copy.state, CopyState::Damaged) {
+                CopyState::Damaged => ReadError::StillBad(cause),
+                CopyState::Found | CopyState::Written => ReadError::NewlyBad(cause),
+            }
+        })
+    }
+
+    /// A file that cannot be removed stays listed, so that it is tried again.
+    pub async fn remove(&self, id: BlobId) -> io::Result<()> {
+        let Some(copy) = self.copies.lock().remove(&id) else { return Ok(()) };
+        self.disk.remove(&path(id)).await.inspect_err(|_| self.copies.lock().extend([(id, copy)]))
+    }
+}

@@ -1,0 +1,45 @@
+use reqpath_catalog::{Backlog, Cause, Command, LEVEL, SettingsCommand};
+use reqpath_records::SECOND_NS;
+
+use crate::rig::Rig;
+
+/// How many whole seconds a live window lasts once the backlog pipeline has caught up, but for one agent that stays
+/// this far behind.
+fn lingers_s(behind_s: i64, is_awaited: bool) -> usize {
+    let mut rig = Rig::with_nodes(1);
+    rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
+    let mut is_open_after = |milliseconds, behind| {
+        rig.run(milliseconds, &[1], |heartbeat| {
+            let (front_ns, Some(standing)) = (heartbeat.applied_ns - behind_s * SECOND_NS, &mut heartbeat.work) else {
+                return;
+            };
+            (standing.main.active, standing.main.behind) = (10, behind);
+            standing.main.backlogs = vec![Backlog { cause: Cause::Agent, is_awaited, front_ns, hosts: vec![1] }];
+        });
+        rig.state.live_window().is_some()
+    };
+    assert!(is_open_after(2000, 10));
+    (0..10).take_while(|_| is_open_after(1000, 0)).count()
+}
+
+#[test]
+fn a_live_window_lingers_briefly_for_an_agent_that_is_about_to_be_in_time() {
+    assert_eq!([lingers_s(9, true), lingers_s(9, false), lingers_s(5, true), lingers_s(60, true)], [4, 0, 0, 0]);
+}
+
+#[test]
+fn a_live_window_for_a_pipeline_that_loses_ground_is_an_overload_from_its_start_and_one_for_an_outage_is_not() {
+    for (behind_s, is_overloaded) in [(5, true), (60, false)] {
+        let mut rig = Rig::with_nodes(1);
+        rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
+        rig.run(2000, &[1], |heartbeat| {
+            let (front_ns, Some(standing)) = (heartbeat.applied_ns - behind_s * SECOND_NS, &mut heartbeat.work) else {
+                return;
+            };
+            (standing.main.active, standing.main.behind) = (10, 10);
+            standing.main.backlogs =
+                vec![Backlog { cause: Cause::Cluster, is_awaited: true, front_ns, hosts: vec![1] }];
+        });
+        assert_eq!((rig.state.live_window().is_some(), rig.state.is_overloaded()), (true, is_overloaded));
+    }
+}
