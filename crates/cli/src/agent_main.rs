@@ -26,9 +26,9 @@ struct Cli {
 #[expect(unsafe_code, reason = "glibc's nss.h declares it so, and no other thread runs yet")]
 fn use_built_in_resolver() {
     unsafe extern "C" {
-        fn _nss_configure_lookup(database: *const libc::c_char, sources: *const libc::c_char) -> libc::c_int;
+        fn __nss_configure_lookup(database: *const libc::c_char, sources: *const libc::c_char) -> libc::c_int;
     }
-    unsafe { _nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
+    unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
 }
 
 fn main() -> ExitCode {

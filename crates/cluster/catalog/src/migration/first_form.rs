@@ -85,7 +85,9 @@ frozen! {
     }
 
     struct State {
-        roster: Roster, hosts: Hosts, ingest_log: IngestLog, blobs: BlobTable, segments: SegmentTable, now: Moment, stored: u64,
+        roster: Roster, hosts: Hosts,
+        #[serde(rename = "feed")] ingest_log: IngestLog,
+        blobs: BlobTable, segments: SegmentTable, now: Moment, stored: u64,
         sealed: u64, written_off: WrittenOff, checkpoint_blobs: Vec<BlobId>, due: Due,
         #[serde(skip_deserializing)] doubts: Doubts,
         #[serde(skip_deserializing)] withheld: Vec<Withheld>,
@@ -102,8 +104,9 @@ frozen! {
     }
     struct Node {
         address: String, url: String, draining: bool, cores: u32, linked_ns: i64, next_seal: u64, incarnation: u64,
-        busy_percent: u8, cannot_reach: Vec<NodeId>, last_heartbeat_ns: i64, complaining_since_ns: Option<i64>,
-        barred_until_ns: i64, bar_ns: i64,
+        busy_percent: u8, cannot_reach: Vec<NodeId>,
+        #[serde(rename = "pulsed_ns")] last_heartbeat_ns: i64,
+        complaining_since_ns: Option<i64>, barred_until_ns: i64, bar_ns: i64,
     }
     struct View { number: u64, workers: Vec<Worker> }
     struct Worker { node: NodeId, incarnation: u64, address: String }
