@@ -3,20 +3,23 @@
 One file for each design decision: the problem, every option that was tried with its numbers, and the wrong guesses. An entry describes the code of its day;
 the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file for each earlier bug, with its cause and what was tried.
 
+**A decision is current unless its line here says otherwise,** or it stands under "Held back". Entries that only record runs or reviews are marked *record*.
+Older entries use [former words](#former-words), and name releases by [their commits](../CHANGELOG.md).
+
 ## Start here
 
-- [One catalog, immutable blobs, and views in place of rounds](architecture.md)
-- [The known bugs of `f070e7d`, and how each was closed](known-bugs.md)
+- [One catalog, immutable blobs, and views in place of rounds](architecture.md): **in part replaced,** its single view by [leases](seats.md)
+- [The known bugs of `f070e7d`, and how each was closed](known-bugs.md): *record*
 - [Changing the span once](span-facts.md)
-- [The baseline](baseline.md)
+- [The baseline](baseline.md): *record*
 
-## Mending what is known to be wrong
+## Fixing what is known to be wrong
 
-- [What the mends since `1cf00ac1` cost](cost-of-the-mends.md)
-- [Feature level 4](fourth-level.md)
+- [What the fixes since `1cf00ac1` cost](cost-of-the-mends.md): *record*
+- [Feature level 4](fourth-level.md): **in part replaced,** its code for older programs by [level 5](fifth-level.md)
 - [Feature level 5, and no code for older programs](fifth-level.md)
 - [A consumer's order is no proof](consumers-order.md)
-- [Words that no list vouches for](hashed-words.md)
+- [Hashing unknown words in names](hashed-words.md)
 - [Loops that older verifiers accept](older-verifiers.md)
 - [A blind spot is a chance, and not a loss](blind-spots.md)
 - [An observed parent needs a proof that could have failed](calls-for-others.md)
@@ -36,7 +39,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 
 - [Reading SQL Server, Cassandra, Thrift and MQTT](enterprise-protocols.md)
 - [Following hand-offs between threads in Java, .NET and Ruby](hand-offs.md)
-- [What the agent's fixes cost](agent-cost.md)
+- [What the agent's fixes cost](agent-cost.md): *record*
 - [Finding the process behind a connection](agent-owners.md)
 - [Socket events beside packets](probes.md)
 - [Probes before Linux 6.3, and an agent for old distributions](old-machines.md)
@@ -50,7 +53,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Reading record files](record-files.md)
 - [Agents learn the cluster's level, and name their run, boot and last batch](agent-runs.md)
 - [A fingerprint of every batch](fingerprints.md)
-- [Spans that may be in traces already](suspects.md)
+- [Finding the spans that are in traces already](suspects.md)
 - [An agent's present goes ahead of its backlog](shipping-ahead.md)
 - [Where the bytes between nodes go](bytes-between-nodes.md)
 - [A service's name comes only from a place that holds one](service-names.md)
@@ -63,10 +66,10 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 ## Matching
 
 - [Matching whole requests by belief propagation](matcher.md)
-- [What each mechanism of the full matcher earns](matcher-ablation.md)
+- [What each mechanism of the full matcher earns](matcher-ablation.md): *record*
 - [Confidence where there is little signal](matcher-confidence.md)
 - [Spending work only where links are in doubt](matcher-cost.md)
-- [Express, by how long it takes over an input](matcher-counting.md)
+- [Linking Express by the time that it takes for each input](matcher-counting.md)
 - [A second engine, and a contest between the two](matcher-flow.md)
 - [Observed parents: keeping, auditing and cheaply linking them](matcher-observed.md)
 - [What the flow has taken over from the search](matcher-ports.md)
@@ -74,13 +77,13 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Following a process that changes](matcher-deploys.md)
 - [Evidence names a request, and order breaks ties](matcher-evidence.md)
 - [A margin over the promise: connections and a trellis](matcher-haze.md)
-- [Knowing when a whole run is wrong](matcher-honesty.md)
+- [Knowing when a whole run is wrong](matcher-honesty.md): **replaced** by [one fitted formula](matcher-rating.md)
 - [Linking through an incident](matcher-incident.md)
 - [Learning plans blind, without feeding on mistakes](matcher-learning.md)
 - [Why `marrowgate` stays near 98.4% of links](matcher-limit.md)
 - [Thousands of methods in one process](matcher-many-methods.md)
 - [Why the search was not replaced by one pass](matcher-one-pass.md)
-- [Rating links by measured signs](matcher-rating.md)
+- [Rating links by measured signs](matcher-rating.md): **in part replaced,** its aim of being right on average by [bounds for the worst case](worst-case-ratings.md)
 - [Why the real Java capture stays under 99%](matcher-real-java.md)
 - [A cheap matcher for settled processes](matcher-routine.md)
 - [What a request with no choice costs, and why the cheap matcher stays](plain-requests.md)
@@ -93,36 +96,36 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Pipelined calls, and rating a starved event loop](matcher-pipelined.md)
 - [Far calls, adopted calls and polls](matcher-echo.md)
 - [The passes after the engines](matcher-passes.md)
-- [Calls that no plan accounts for](matcher-unplanned.md)
+- [Calls that no plan accounts for](matcher-unplanned.md): **in part replaced,** its timers by [alibis](track-record.md)
 - [A call that waited belongs to the request that waited](matcher-waiting.md)
-- [Runs behind the tables of accuracy](accuracy-runs.md)
-- [The live cluster against `reconstruct`](live-accuracy.md)
+- [Runs behind the tables of accuracy](accuracy-runs.md): *record*
+- [The live cluster against `reconstruct`](live-accuracy.md): *record*
 
 ## Assembly
 
-- [The wrong answers that remain in assembly](assembly-limits.md)
+- [The wrong answers that remain in assembly](assembly-limits.md): **replaced** by [declared coverage](coverage.md)
 - [How fragments get to their root](fragment-exchange.md)
-- [When is a peer unmonitored?](known-addresses.md)
-- [When to stop waiting](sealing.md)
+- [When is a peer unmonitored?](known-addresses.md): **in part replaced,** its rules of completeness by [declared coverage](coverage.md)
+- [When to stop waiting](sealing.md): **in part replaced,** its rules of completeness by [declared coverage](coverage.md)
 - [Requests whose calls were never recorded](unrecorded-calls.md)
 - [Sealing on full links](full-links.md)
 - [A lost checkpoint](lost-checkpoints.md)
 - [The names of departed pods](freeing-names.md)
 - [Completeness by declared coverage](coverage.md)
 - [Assembly in a large fleet](cohorts.md)
-- [Rows, forms and one check for each letter](assembly-rows.md)
+- [Rows, forms and one check for each message](assembly-rows.md)
 
 ## The pipeline
 
-- [Seats: repairing only what a lost node held](seats.md)
-- [Hosts' books belong to their owners](books.md)
+- [Leases: repairing only what a lost node held](seats.md)
+- [Each host's state belongs to its owner](books.md)
 - [A host that holds up its node](busy-hosts.md)
 - [The urgent first, and no more work under overload](urgent-first.md)
 - [Deadlines, flow control and lag apart, and the present ahead of a backlog](present-first.md)
-- [An overload of nodes that have whole cores](overload.md)
-- [One express lane that skips, and what share of an overload can be in time](skipping.md)
+- [An overload of nodes that have whole cores](overload.md): **replaced** by [skips](skipping.md)
+- [A live pipeline that skips, and what share of an overload can be in time](skipping.md)
 - [Assembly among 24,000 hosts](large-fleets.md)
-- [The worst day at full size](full-size.md)
+- [The worst day at full size](full-size.md): *record*
 - [A node's work among 6 to 100](many-nodes.md)
 
 ## The cluster
@@ -165,56 +168,56 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 
 ## Blame and the UI
 
-- [The all-clear must be earned](all-clear.md)
-- [One model of blame](blame.md)
-- [The sentence at the top of the overview](finding.md)
+- [The all-clear must be earned](all-clear.md): **replaced** by [one test of change](one-verdict.md)
+- [One model of blame](blame.md): **replaced** by [one test of change](one-verdict.md)
+- [The sentence at the top of the overview](finding.md): **replaced** by [one test of change](one-verdict.md)
 - [A page that is never wrongly green, and keeps out of the way](ui-honesty.md)
-- [Blame on incidents that it had not seen](unseen-incidents.md)
+- [Blame on incidents that it had not seen](unseen-incidents.md): *record*
 - [The web UI and the API under it](web-ui.md)
 - [One test of change, and one ranking](one-verdict.md)
-- [Twenty more unseen incidents, and the old bugs' scripts](blind-incidents.md)
+- [Twenty more unseen incidents, and the old bugs' scripts](blind-incidents.md): *record*
 
 ## Operating
 
 - [Counters that no node owns](service-counters.md)
 - [When a verdict becomes a page](incidents.md)
-- [Kubernetes without a square](kubernetes.md)
+- [Kubernetes, with no watch of the whole cluster on each agent](kubernetes.md)
 
 ## Simulators and checks
 
 - [Why a change reshuffled every seed, and what still does](simulation-streams.md)
 - [Accounting for every trace in the benchmark](benchmark-census.md)
-- [A review of the benchmark](benchmark-review.md)
-- [A second review of the benchmark](benchmark-second-review.md)
+- [A review of the benchmark](benchmark-review.md): *record*
+- [A second review of the benchmark](benchmark-second-review.md): *record*
 - [A benchmark that can fail](benchmark-verdict.md)
-- [Fault runs up to `5aeb9ab`](fault-runs-before-the-release.md)
-- [What the fault simulation found](faults-found.md)
+- [Fault runs up to `5aeb9ab`](fault-runs-before-the-release.md): *record*
+- [What the fault simulation found](faults-found.md): *record*
 - [Judging the cluster in a simulation](faults-simulation.md)
 - [Generating and checking 3.1M spans a second](load-generator.md)
 - [A workload as hard as production](production-workload.md)
-- [An independent check of the promises under seats](promise-check.md)
-- [An independent check of the promises under lanes and declared coverage](promise-check-lanes.md)
+- [An independent check of the promises under leases](promise-check.md): *record*
+- [An independent check of the promises under the live pipeline and declared coverage](promise-check-lanes.md): *record*
 - [Faults on real processes](real-faults.md)
 - [The scoreboard](scoreboard.md)
-- [Sweeps of new seeds](seed-sweeps.md)
+- [Sweeps of new seeds](seed-sweeps.md): *record*
 - [Making the simulator as hard as real services](simulated-gaps.md)
 - [Overload in the seeded simulation](simulated-overload.md)
 - [Killing a process inside a simulation](simulated-processes.md)
-- [The tests of losses and false completeness, run on `5aeb9ab`](tests-on-the-release.md)
+- [The tests of losses and false completeness, run on `5aeb9ab`](tests-on-the-release.md): *record*
 - [Closing the holes in the checks](strict-checks.md)
-- [Running CI side by side](quick-ci.md)
+- [Running CI side by side](quick-ci.md): **in part replaced,** its stages by [those of a steady CI](steady-ci.md)
 
 ## Speed
 
-- [Where the time goes](where-the-time-goes.md)
-- [Giving a seat work by what it gets done](slow-machines.md), not merged
+- [Where the time goes](where-the-time-goes.md): *record*
+- [Giving a worker work by what it gets done](slow-machines.md), not merged
 - [What a node's waking, files and calls cost](waking.md)
-- [What broke at full load](full-load.md)
+- [What broke at full load](full-load.md): *record*
 - [What a span costs outside linking and assembly](node-overheads.md)
 - [What `reconstruct` costs besides matching](reconstruct-cost.md)
-- [Runs on `marrowgate` before `5aeb9ab`](runs-before-the-release.md)
-- [Where `5aeb9ab` starts](starting-point.md)
-- [What the fixes cost](what-the-fixes-cost.md)
+- [Runs on `marrowgate` before `5aeb9ab`](runs-before-the-release.md): *record*
+- [Where `5aeb9ab` starts](starting-point.md): *record*
+- [What the fixes cost](what-the-fixes-cost.md): *record*
 - [The worst day: what was gained, and what stands in the way](worst-day.md)
 
 ## Held back
@@ -225,5 +228,27 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Claims on undecided calls, in place of three caps](matcher-claims.md)
 - [Ratings and thread ids, once the flow leads](matcher-ratings.md)
 - [Are sure links and traces right?](sure-and-right.md)
-- [Calls that are parted from their requests](parted-calls.md)
+- [Calls that are split from their requests](parted-calls.md)
 - [What a span costs from its fragment to its segment](span-to-segment.md)
+
+## Former words
+
+| In older entries | Now |
+| --- | --- |
+| seat, stay | worker, lease |
+| books | host state |
+| pulse | heartbeat |
+| group, sector | host partition, join partition |
+| feed, pack | ingest log, log object |
+| express lane, main lane, slice | live pipeline, backlog pipeline, live window |
+| letter, mail, post | message, inbox, outbox |
+| hush, lull, haze | call silence, idle period, high ambiguity |
+| lore, glossary, shelf | assembler checkpoint, dictionary, arena |
+| robbed | may lack calls |
+| namesakes, roll | a clash of host names, its agents |
+| suspects, doubles | dedup candidates, dedup |
+| oversight, vigil, inquest | alerting, recovery check, evidence loader |
+| sieve, dice, strike, ordeal | skip index, RNG, injected fault, operator scenario |
+| to mend, to part, a cut, to vouch | to fix, to split, a network outage, to report full coverage |
+
+[How they were replaced](plain-words.md) without changing a stored byte.
