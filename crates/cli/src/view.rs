@@ -37,7 +37,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ensure!(traces > 0, "{} holds no traces", args.traces.display());
     let credentials = args.credentials.as_deref().map(ClientCredentials::load).transpose()?;
     let keys = HashKeys::new(credentials.map(|it| it.hash_key()).into_iter().chain(MachineKeys::present().keys));
-    let router = keys.give_to(reqpath_api::router_without_cluster(Arc::new(store)));
+    let router = keys.give_to(reqpath_api::router_with(Arc::new(store), None, reqpath_alerting::routes()));
     println!("Serving {} at http://{}/ until interrupted.", counted(traces, "trace"), server.address()?);
     match server.serve(router).await {}
 }

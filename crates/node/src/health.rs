@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use reqpath_access::REFUSED_REQUESTS;
-use reqpath_api::{Health, Measure, MeasureKind, SdkSpans, StatusSummary};
+use reqpath_api::{Health, Measure, MeasureKind, Problem, SdkSpans, StatusSummary};
 use reqpath_assemble::ClockReport;
 use reqpath_blobs::{Blobs, Registry};
 use reqpath_catalog::{Catalog, HostPartition, State, Worker};
@@ -19,7 +19,7 @@ use reqpath_pipeline::{Pipelines, Reports};
 use reqpath_platform::{Handler, Network, Service, TRAFFIC, tagged};
 use reqpath_query::ClusterTraces;
 use reqpath_receiver::Receiver;
-use reqpath_records::status::Status;
+use reqpath_records::status::{Ledger, Status};
 use reqpath_records::{Instance, Name, SECOND_NS, ServedByService, Stuck, WorkerIds};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -216,6 +216,10 @@ impl Health for NodeHealth {
 
     fn served(&self) -> ServedByService {
         self.pipeline.served()
+    }
+
+    fn inherited_ledger(&self) -> Result<Ledger, Problem> {
+        reqpath_alerting::inherited_ledger(&self.catalog)
     }
 
     fn sdk_spans(&self) -> Option<&dyn SdkSpans> {

@@ -90,7 +90,8 @@ async fn work(
     front: &Front,
 ) -> Result<Infallible> {
     let (node, mut tasks) = Node::start_sharing_blobs(platform, catalog, config, &front.transfers).await?;
-    let mut routes = reqpath_api::router(node.traces.clone(), node.health.clone());
+    let mut routes =
+        reqpath_api::router_with(node.traces.clone(), Some(node.health.clone()), reqpath_alerting::routes());
     if config.witness {
         for path in [Shipment::PATH, otlp::HTTP_PATH, otlp::GRPC_PATH] {
             routes = routes.route(path, post(async || unavailable("this node is a witness, and takes no spans")));
@@ -98,7 +99,7 @@ async fn work(
     } else {
         let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
         routes = routes.route(Shipment::PATH, ingest).merge(node.receiver.clone().routes());
-        let alerting = reqpath_api::oversee(node.traces.clone(), node.health.clone(), front.keys.clone());
+        let alerting = reqpath_alerting::oversee(node.traces.clone(), node.health.clone(), front.keys.clone());
         tasks.spawn(alerting.map(|never| match never {}));
     }
     if let Some(api) = kubernetes {

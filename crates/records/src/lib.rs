@@ -19,6 +19,7 @@ mod message;
 mod name;
 mod rating;
 mod record;
+pub mod reports;
 mod served;
 mod shipment;
 mod span;

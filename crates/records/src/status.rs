@@ -85,6 +85,30 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// With only what has been counted since a restore. Otherwise its counters would fall to the backup's, and Prometheus
+    /// would count all of those again.
+    pub fn since(mut self, inherited: &Ledger) -> Ledger {
+        for (count, before) in [
+            (&mut self.captured, inherited.captured),
+            (&mut self.stored, inherited.stored),
+            (&mut self.dropped, inherited.dropped),
+            (&mut self.refused, inherited.refused),
+            (&mut self.expired, inherited.expired),
+        ] {
+            *count = count.saturating_sub(before);
+        }
+        for (counts, before) in [
+            (&mut self.dropped_by_reason, &inherited.dropped_by_reason),
+            (&mut self.refused_by_reason, &inherited.refused_by_reason),
+            (&mut self.unseen, &inherited.unseen),
+        ] {
+            counts
+                .iter_mut()
+                .for_each(|(reason, count)| *count = count.saturating_sub(*before.get(reason).unwrap_or(&0)));
+        }
+        self
+    }
+
     /// In `unseen`: spans that another copy of their machine may have shipped too.
     pub const POSSIBLE_COPIES: &str = "possible_copies";
     /// In a host's `unseen`: spans of which it is not known whether they are stored or dropped. The total is exact.

@@ -14,7 +14,8 @@ mod split;
 mod spool;
 
 pub use clock::{Boot, HostClock};
-pub use http::{HttpTransport, Urls, http_client, http_client_with, parse_url};
+pub use http::{HttpTransport, http_client, http_client_with};
+pub use reqpath_access::{Urls, parse_url};
 pub use sender::Transport;
 pub use shipper::{Shipper, ShipperConfig, ShipperStatus, UNWRITTEN_BYTES_MAX};
 pub use spool::Tally;

@@ -7,9 +7,9 @@
 
 use std::cmp::Reverse;
 
+pub use reqpath_records::reports::ClockReport;
 use reqpath_records::{ClockAnchor, FormerClock, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
 
 use crate::clock_tree::{self, ClockSample, Relative};
 use crate::dense_map::DenseMap;
@@ -35,19 +35,6 @@ const UNSETTLED_NS: i64 = 10 * SECOND_NS;
 const FAR_OFF_NS: i64 = SECOND_NS;
 /// A call this young is believed against anchors, which in a long file do not follow drift.
 const RECENT_NS: i64 = 3 * SECOND_NS;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ClockReport {
-    pub host: Name,
-    /// Host time minus cluster time.
-    pub offset_ns: i64,
-    pub uncertainty_ns: i64,
-    pub drift_ppm: f64,
-    /// More than a second off.
-    pub far_off: bool,
-    /// When the clock last jumped, in cluster time.
-    pub stepped_ns: Option<i64>,
-}
 
 #[derive(Clone, Default)]
 pub struct Clocks {

@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use reqpath_agent::Urls;
+use reqpath_access::Urls;
 use reqpath_platform::hedge::{Budget, Health, Hedge};
 use reqpath_records::status::Status;
 use reqpath_records::{MILLISECOND_NS, Trace, TraceId, TraceLine};

@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use reqpath_assemble::ClockReport;
 use reqpath_catalog::Catalog;
-use reqpath_link::InstanceReport;
 use reqpath_otlp::sdk::SdkSpans;
-use reqpath_records::status::Status;
+use reqpath_records::reports::{ClockReport, InstanceReport};
+use reqpath_records::status::{Ledger, Status};
 use reqpath_records::{Instance, Name, ServedByService, Stuck};
 
-use crate::StatusSummary;
 use crate::text::counted;
+use crate::{Problem, StatusSummary};
 
 /// All but `served` and `measures` speak for the whole cluster. An error says why there is no answer for now.
 #[async_trait]
@@ -60,6 +59,11 @@ pub trait Health: Send + Sync + 'static {
     /// This node's copy, which has the services' counters and the incidents.
     fn catalog(&self) -> Option<&Catalog> {
         None
+    }
+
+    /// What the ledger held at the backup that the cluster was restored from. It is empty if there was none.
+    fn inherited_ledger(&self) -> Result<Ledger, Problem> {
+        Ok(Ledger::default())
     }
 
     fn sdk_spans(&self) -> Option<&dyn SdkSpans> {

@@ -31,7 +31,7 @@ const BULKY_ROUTES: [&str; 6] = [
 const BULKY_AT_ONCE: usize = 16;
 
 /// Not those of queries' tasks, whose deadlines would pass while a large answer is encoded.
-pub(crate) static THREADS: LazyLock<Runtime> = LazyLock::new(|| reading_threads("answer"));
+pub static THREADS: LazyLock<Runtime> = LazyLock::new(|| reading_threads("answer"));
 /// A [long question](is_long) computes for seconds on end.
 static LONG_THREADS: LazyLock<Runtime> = LazyLock::new(|| reading_threads("long-answer"));
 

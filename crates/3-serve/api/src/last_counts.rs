@@ -40,28 +40,6 @@ impl LastCounts {
     }
 }
 
-/// With only what has been counted since a restore. Otherwise its counters would fall to the backup's, and Prometheus
-/// would count all of those again.
-pub(crate) fn since(mut ledger: Ledger, inherited: &Ledger) -> Ledger {
-    for (count, before) in [
-        (&mut ledger.captured, inherited.captured),
-        (&mut ledger.stored, inherited.stored),
-        (&mut ledger.dropped, inherited.dropped),
-        (&mut ledger.refused, inherited.refused),
-        (&mut ledger.expired, inherited.expired),
-    ] {
-        *count = count.saturating_sub(before);
-    }
-    for (counts, before) in [
-        (&mut ledger.dropped_by_reason, &inherited.dropped_by_reason),
-        (&mut ledger.refused_by_reason, &inherited.refused_by_reason),
-        (&mut ledger.unseen, &inherited.unseen),
-    ] {
-        counts.iter_mut().for_each(|(reason, count)| *count = count.saturating_sub(*before.get(reason).unwrap_or(&0)));
-    }
-    ledger
-}
-
 #[cfg(test)]
 mod tests {
     use reqpath_records::status::{AgentState, AgentStatus};

@@ -12,16 +12,13 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use prometheus::proto::{Bucket, Histogram, LabelPair, Metric, MetricFamily, MetricType};
 use prometheus::{CounterVec, GaugeVec, HistogramOpts, HistogramVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
-use reqpath_assemble::ClockReport;
-use reqpath_link::InstanceReport;
+use reqpath_records::reports::{ClockReport, InstanceReport};
 use reqpath_records::status::{AgentState, Ledger, NodeState, Status};
 use reqpath_records::{Name, Served, ServedByService};
 use tokio::time::Instant;
 
 use crate::MeasureKind::{self, Counter as Total, Gauge as Level};
-use crate::last_counts::since;
 use crate::problem::Problem;
-use crate::service_metrics::inherited_ledger;
 use crate::sources::{Shared, Sources, in_time};
 use crate::v1::ProcessUse;
 
@@ -60,7 +57,7 @@ async fn scrape(State(sources): Shared) -> Result<Response, Problem> {
     let reached = status.as_ref().is_ok_and(|status| has_reports || !status.unaccounted_hosts.is_empty());
     page.one(Level, "cluster_reachable", "Whether this node could gather the cluster's figures", f64::from(reached));
     if let Ok(status) = &status {
-        let inherited = health.catalog().map(inherited_ledger).transpose()?.unwrap_or_default();
+        let inherited = health.inherited_ledger()?;
         page.status(status, &inherited);
         sources.last_counts.lock().complete(status).into_iter().for_each(|ledger| page.ledger(ledger, &inherited));
     }
@@ -187,13 +184,13 @@ impl Page {
         );
         let unaccounted = status.unaccounted_hosts.len() as f64;
         self.one(Level, "hosts_unaccounted", "Hosts whose counts are out of reach", unaccounted);
-        let expired = since(status.ledger.clone(), inherited).expired;
+        let expired = status.ledger.clone().since(inherited).expired;
         self.one(Total, "spans_expired", "Spans that retention removed", expired as f64);
         self.one(Level, "spans_in_traces", "Spans in stored final traces", status.ledger.in_traces as f64);
     }
 
     fn ledger(&mut self, ledger: Ledger, inherited: &Ledger) {
-        let (adds_up, ledger) = (ledger.adds_up(), since(ledger, inherited));
+        let (adds_up, ledger) = (ledger.adds_up(), ledger.since(inherited));
         for (kind, name, help, spans) in [
             (Total, "spans_captured", "Spans that agents captured", ledger.captured),
             (Total, "spans_stored", "Spans that the cluster made durable", ledger.stored),

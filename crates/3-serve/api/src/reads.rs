@@ -25,16 +25,16 @@ const METRIC_WAIT_MAX: Duration = Duration::from_secs(10);
 
 type Read<T> = Result<T, QueryError>;
 
-pub(crate) struct Reads(Arc<dyn Traces>, Option<Catalog>, Semaphore);
+pub struct Reads(Arc<dyn Traces>, Option<Catalog>, Semaphore);
 
-pub(crate) struct Part<T> {
+pub struct Part<T> {
     found: T,
     partial: Option<Partial>,
 }
 
 /// Why one of a question's reads was short, if any was. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct Unread(Arc<OnceLock<Partial>>);
+pub struct Unread(Arc<OnceLock<Partial>>);
 
 impl<T> Part<T> {
     /// For an answer that has no place to say that it is short.

@@ -33,7 +33,7 @@ const CUT_OFF_WITHIN_MS: i64 = 60_000;
 
 /// The cluster's time, and who is behind it.
 #[derive(Clone, Default)]
-pub(crate) struct StatusSnapshot {
+pub struct StatusSnapshot {
     pub now_ns: i64,
     summary: Arc<StatusSummary>,
 }
@@ -53,7 +53,7 @@ pub struct StatusSummary {
     /// There are agents, and all are stopped or silent.
     pub(crate) has_only_absent_agents: bool,
     /// Unless some hosts' counts are out of reach.
-    pub(crate) ledger: Option<Ledger>,
+    pub ledger: Option<Ledger>,
     late_by_ms: Vec<(Name, u64)>,
     silent_for_ms: Vec<(Name, u64)>,
     /// From when some of those count as hosts without agents.

@@ -127,11 +127,11 @@ impl Period {
         Ok(Period::around(since_ns, until_ns))
     }
 
-    pub(crate) fn since_ns(self) -> i64 {
+    pub fn since_ns(self) -> i64 {
         self.since_ms.saturating_mul(MILLISECOND_NS)
     }
 
-    pub(crate) fn until_ns(self) -> i64 {
+    pub fn until_ns(self) -> i64 {
         self.until_ms.saturating_mul(MILLISECOND_NS)
     }
 
@@ -150,7 +150,7 @@ impl Period {
     }
 
     /// The length of about so many steps, and the period from where the first begins.
-    pub(crate) fn in_steps(self, steps: i64) -> (Period, i64) {
+    pub fn in_steps(self, steps: i64) -> (Period, i64) {
         let step_ns = (self.length_ms() / steps + 1).saturating_mul(MILLISECOND_NS);
         if !self.is_long() {
             return (self, step_ns);

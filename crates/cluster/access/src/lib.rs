@@ -13,6 +13,7 @@ mod limits;
 pub mod otlp;
 mod refusal;
 mod server;
+mod urls;
 mod vault;
 
 pub use authority::{Authority, Rotation, is_host};
@@ -21,4 +22,5 @@ pub use gate::{Gate, READY_PATH, REFUSED_REQUESTS, TRANSFER_PATH};
 pub use hash_keys::{KeySource, MachineKeys, machine_hash_key};
 pub use keys::{Keys, install_crypto};
 pub use server::Server;
+pub use urls::{Urls, parse_url};
 pub use vault::Vault;

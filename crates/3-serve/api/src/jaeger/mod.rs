@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::response::{IntoResponse, Response};
-use reqpath_assemble::explain_reason;
 use reqpath_blame::topic;
 use reqpath_records::{Exchange, Kind, Name, Trace, TraceId};
 
 use crate::HashKeys;
 use crate::problem::Problem;
 use crate::reads::Unread;
+use crate::reasons::explain_reason;
 use crate::sources::Sources;
 use parameters::Parameters;
 

@@ -42,7 +42,7 @@ pub(super) struct Scope {
     pub unread: Unread,
 }
 
-pub(crate) struct EvidenceLoader {
+pub struct EvidenceLoader {
     /// Of all that ran, and of the requests that were asked about if those are fewer.
     pub fleet: Evidence,
     narrowed: Option<Evidence>,

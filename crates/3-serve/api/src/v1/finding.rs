@@ -71,7 +71,7 @@ pub struct Finding {
 }
 
 /// One party of a verdict, with what it takes to tell an incident from a hiccup.
-pub(crate) struct Suspect {
+pub struct Suspect {
     pub finding: Finding,
     /// It would be sure if no other party had harm.
     pub is_clear: bool,

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use reqpath_link::{GapQuantiles, InstanceReport};
+use reqpath_records::reports::{GapQuantiles, InstanceReport};
 use reqpath_records::status::Status;
 use reqpath_records::{MILLISECOND_NS, Name};
 use serde::{Deserialize, Serialize};

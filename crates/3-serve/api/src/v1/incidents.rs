@@ -62,7 +62,7 @@ pub struct IncidentView {
 }
 
 impl IncidentView {
-    pub(crate) fn of(incident: &Incident) -> Self {
+    pub fn of(incident: &Incident) -> Self {
         let charge = incident.charge.clone();
         IncidentView {
             id: incident.id,

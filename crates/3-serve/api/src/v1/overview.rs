@@ -111,7 +111,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Asker {
+pub enum Asker {
     Reader,
     /// It asks every few seconds, so entries and single instances are left out. With `usual_until_ms`, the period is held against the
     /// time before that, and not the time just before itself.
@@ -121,7 +121,7 @@ pub(crate) enum Asker {
 }
 
 /// An overview, with what the watch for incidents needs of its grounds.
-pub(crate) struct Review {
+pub struct Review {
     pub overview: Overview,
     pub suspects: Vec<Suspect>,
     /// Whether enough is missing from the period to hide an incident.
@@ -129,7 +129,7 @@ pub(crate) struct Review {
     pub evidence_loader: EvidenceLoader,
 }
 
-pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: Asker) -> Result<Review, Problem> {
+pub async fn overview_of(sources: &Sources, query: OverviewQuery, asker: Asker) -> Result<Review, Problem> {
     let usual_until_ms = if let Asker::Watch { usual_until_ms } = asker { usual_until_ms } else { None };
     let (status_snapshot, stored) = tokio::try_join!(sources.status_snapshot(), sources.stored())?;
     let asked = Period::asked(query.since, query.until, USUAL_PERIOD, status_snapshot.now_ns)?;

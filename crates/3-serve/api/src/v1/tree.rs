@@ -1,6 +1,5 @@
 //! A trace and those linked to it, as one tree in reading order.
 
-use reqpath_assemble::explain_reason;
 use reqpath_failure::explain_first_failure;
 use reqpath_records::{Exchange, Kind, MILLISECOND_NS, PlacedSpan, Protocol, SpanId, Trace, TraceId, Trouble};
 use reqpath_store::{Operation, critical_path_ns};
@@ -10,6 +9,7 @@ use utoipa::ToSchema;
 
 use super::messages::Deliveries;
 use super::{Place, SdkSpanView};
+use crate::reasons::explain_reason;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TraceView {

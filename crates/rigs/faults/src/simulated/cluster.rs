@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use reqpath_agent::Urls;
-use reqpath_api::oversee_on;
+use reqpath_alerting::oversee_on;
 use reqpath_catalog::Catalog;
 use reqpath_node::backup::Transfers;
 use reqpath_node::operator::{Order, Outcome, obey};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use reqpath_api::{Courier, Message};
+use reqpath_alerting::{Courier, Message};
 use reqpath_platform::simulation::World;
 use tokio::time::sleep;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, anyhow, ensure};
-use reqpath_api::service_metrics;
+use reqpath_alerting::service_metrics;
 use reqpath_faults::simulated::{Rig, SECOND, Scenario, eventually};
 use reqpath_records::Kind;
 use tokio::time::sleep;

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use reqpath_alerting::{Past, Watch};
 use reqpath_api::v1::Mood;
-use reqpath_api::{Past, Watch};
 use reqpath_catalog::{Alerting, AlertingCommand, EndReason};
 use reqpath_records::{MILLISECOND_NS, Trace};
 use reqpath_store::MemoryTraces;

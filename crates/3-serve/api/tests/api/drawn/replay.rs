@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use reqpath_alerting::{Past, Watch};
 use reqpath_api::v1::{Finding, OverviewQuery};
-use reqpath_api::{Health, Measure, Past, Watch};
-use reqpath_assemble::ClockReport;
+use reqpath_api::{Health, Measure};
 use reqpath_catalog::{Alerting, Incident};
-use reqpath_link::InstanceReport;
+use reqpath_records::reports::{ClockReport, InstanceReport};
 use reqpath_records::status::Status;
 use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS, Stuck, Trace};
 use reqpath_store::MemoryTraces;

@@ -3,12 +3,10 @@
 use std::cmp::Reverse;
 
 use futures::future::try_join_all;
+use reqpath_api::Problem;
+use reqpath_api::reading::{Sources, Unread};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use reqpath_store::{Bounds, Load, Operation, Rollup, RollupQuery, SlowTraces};
-
-use crate::problem::Problem;
-use crate::reads::Unread;
-use crate::sources::Sources;
 
 /// A trace is slow if it took longer than 99% of its kind usually did in this time before the incident.
 const USUAL_NS: i64 = 300 * SECOND_NS;

@@ -4,6 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use reqpath_api::Problem;
+use reqpath_api::reading::{Sources, Unread};
 use reqpath_catalog::{AlertingCommand, Catalog, Command, Counted};
 use reqpath_records::SECOND_NS;
 use reqpath_store::{Committed, RollupQuery};
@@ -11,9 +13,6 @@ use tokio::time::{Instant, sleep};
 
 use super::counters::Counters;
 use super::listeners::{Listeners, directory, missed, note};
-use crate::problem::Problem;
-use crate::reads::Unread;
-use crate::sources::Sources;
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 const PAUSE_MAX: Duration = Duration::from_secs(15);

@@ -3,13 +3,11 @@
 //! The test of change takes each failed request for a chance of its own. But one dropped connection or one failed batch fails
 //! many at once, and in a large fleet some service always has such a mishap. The overview may tell of it, and nobody is woken.
 
+use reqpath_api::Problem;
+use reqpath_api::reading::{Sources, Suspect, Unread};
+use reqpath_api::v1::Overview;
 use reqpath_records::MILLISECOND_NS;
 use reqpath_store::{Filter, Search};
-
-use crate::problem::Problem;
-use crate::reads::Unread;
-use crate::sources::Sources;
-use crate::v1::{Overview, Suspect};
 
 /// Failures of this share of all requests are an incident however they came.
 const GRAVE_SHARE: f64 = 0.01;

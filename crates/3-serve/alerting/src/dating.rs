@@ -1,13 +1,10 @@
 //! When an incident's harm began and ended. Verdicts go by steps of 10 s, but entries' requests are counted by the second.
 
+use reqpath_api::reading::{Sources, Unread};
+use reqpath_api::{Period, Problem};
 use reqpath_catalog::{Harmed, Ill, Indicator, Subject};
 use reqpath_records::MILLISECOND_NS;
 use reqpath_store::{Load, RollupQuery};
-
-use crate::Period;
-use crate::problem::Problem;
-use crate::reads::Unread;
-use crate::sources::Sources;
 
 const STEPS_MAX: i64 = 300;
 

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use reqpath_api::Problem;
 use reqpath_blame::{Directory, Party};
 use reqpath_catalog::Counted;
 use reqpath_platform::tagged;
@@ -13,7 +14,6 @@ use reqpath_store::{Spread, Spreads};
 use serde::{Deserialize, Serialize};
 
 use super::listeners::Sighting;
-use crate::problem::Problem;
 
 /// Past these, a service's further operations or callees are counted as one. Past half as many again, so are services.
 const OPERATIONS_MAX: usize = 6_000;
@@ -165,7 +165,6 @@ fn add_all(all: &mut BTreeMap<Key, Series>, mut more: Vec<Increase>, room: fn(&K
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::last_counts::since;
 
     #[tokio::test]
     async fn an_edges_server_seconds_are_the_servers() {
@@ -233,7 +232,7 @@ mod tests {
         };
         let mut state = reqpath_catalog::State::default();
         state.alerting.counted.counters = Counters { ledger: ledger(20, 2), ..Counters::default() }.encode().into();
-        let shown = |counted: &Counted, now| since(now, &Counters::of(counted).unwrap().inherited_ledger);
+        let shown = |counted: &Counted, now: Ledger| now.since(&Counters::of(counted).unwrap().inherited_ledger);
         assert_eq!(shown(&state.alerting.counted, ledger(30, 2)), ledger(30, 2));
         state.begin_restore(1, Vec::new());
         assert_eq!(shown(&state.alerting.counted, ledger(20, 2)), ledger(0, 0), "the backup's spans are counted again");

@@ -4,13 +4,12 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::future::join_all;
+use reqpath_api::reading::{Sources, Unread};
 use reqpath_records::{Kind, MILLISECOND_NS, SECOND_NS, Trace, TraceId};
 use reqpath_store::Filter;
 use tokio::time::timeout;
 
 use super::counters::{Key, bucket_of};
-use crate::reads::Unread;
-use crate::sources::Sources;
 
 const REACH_NS: i64 = 60 * SECOND_NS;
 /// The newest failed traces are taken, and the newest that took at least each of these.
@@ -43,7 +42,7 @@ pub(super) struct Exemplar {
 
 impl Exemplars {
     pub async fn find(sources: &Sources) -> Self {
-        let recent = Filter { from_ns: Some(crate::wall_ns() - REACH_NS), ..Filter::default() };
+        let recent = Filter { from_ns: Some(reqpath_api::wall_ns() - REACH_NS), ..Filter::default() };
         let slower = |ms: i64| Filter { duration_ns_min: (ms > 0).then_some(ms * MILLISECOND_NS), ..recent.clone() };
         let filters = DURATIONS_MS.map(slower).into_iter().chain([Filter { failed: Some(true), ..recent.clone() }]);
         let unread = Unread::default();

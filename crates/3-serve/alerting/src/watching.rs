@@ -5,6 +5,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use reqpath_api::reading::{Asker, Review, Sources, Suspect, overview_of};
+use reqpath_api::text::percent;
+use reqpath_api::v1::{Mood, Overview, OverviewQuery};
+use reqpath_api::{Health, Moment, Period, Problem};
 use reqpath_catalog::{Alerting, AlertingCommand, Catalog, Charge, Command, EndReason, Ending, Ill, Incident, Subject};
 use reqpath_records::MILLISECOND_NS;
 use reqpath_store::{Bounds, SlowTraces, Traces};
@@ -16,11 +20,6 @@ use super::mishaps::without_mishaps;
 use super::overflow;
 use super::recovery_check::{Check, HARMED_MAX, RecoveryCheck, Turn, is_at_entry};
 use super::slow_traces::slow_traces;
-use crate::problem::Problem;
-use crate::sources::Sources;
-use crate::text::percent;
-use crate::v1::{Asker, Mood, Overview, OverviewQuery, Review, Suspect, overview_of};
-use crate::{Health, Moment, Period};
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 const PAUSE_MAX: Duration = Duration::from_secs(6);

@@ -2,12 +2,12 @@
 
 use std::mem::discriminant;
 
+use reqpath_api::Period;
 use reqpath_blame::Recovery;
 use reqpath_catalog::{Charge, EndReason, Ending, Harmed, Ill, Indicator, Subject};
 
 use super::judge::{Accused, GRAIN_MS, Look, REACHES_MS, since_ms};
 use super::overflow;
-use crate::Period;
 
 const CLEAR_FOR_MS: i64 = 10_000;
 /// By then no look holds the time in which it was last seen.

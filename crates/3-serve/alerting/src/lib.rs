@@ -8,6 +8,7 @@ mod mishaps;
 mod notices;
 mod overflow;
 mod recovery_check;
+mod service_metrics;
 mod slow_traces;
 mod watching;
 
@@ -16,6 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqpath_access::KeySource;
+use reqpath_api::Health;
+use reqpath_api::reading::{Sources, THREADS};
 use reqpath_platform::owned;
 use reqpath_store::Traces;
 use tokio::runtime::Handle;
@@ -24,11 +27,9 @@ use tokio::time::sleep;
 
 use self::courier::HttpCourier;
 pub use self::courier::{Courier, Message};
+use self::service_metrics::keep_counting;
+pub use self::service_metrics::{inherited_ledger, routes, service_metrics};
 pub use self::watching::{Past, Watch};
-use crate::Health;
-use crate::isolation::THREADS;
-use crate::service_metrics::keep_counting;
-use crate::sources::Sources;
 
 const RESTART_PAUSE: Duration = Duration::from_secs(5);
 

@@ -6,9 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use reqpath_api::Period;
 use reqpath_catalog::Charge;
-
-use crate::Period;
 
 /// A look takes in this much at least, and up to a roll-up's grain more. The long one is for services with few requests.
 pub(super) const REACHES_MS: [i64; 2] = [12_000, 120_000];

@@ -18,18 +18,19 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures::future::OptionFuture;
+use reqpath_api::Problem;
+use reqpath_api::reading::{Shared, Sources};
 use reqpath_catalog::Catalog;
 use reqpath_records::status::Ledger;
 
 use self::counters::Counters;
 pub(crate) use self::counting::keep_counting;
 use self::exemplars::Exemplars;
-use crate::problem::Problem;
-use crate::sources::{Shared, Sources};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(crate) fn routes() -> Router<Arc<Sources>> {
+/// For [`reqpath_api::router_with`].
+pub fn routes() -> Router<Arc<Sources>> {
     Router::new().route("/metrics/services", get(scrape))
 }
 
@@ -53,7 +54,7 @@ fn page(catalog: &Catalog, exemplars: Option<&Exemplars>) -> Result<String, Prob
 }
 
 /// What the ledger held at the backup that the cluster was restored from. It is empty if there was none.
-pub(crate) fn inherited_ledger(catalog: &Catalog) -> Result<Ledger, Problem> {
+pub fn inherited_ledger(catalog: &Catalog) -> Result<Ledger, Problem> {
     Ok(Counters::of(&catalog.read(|state| state.alerting.counted.clone()))?.inherited_ledger)
 }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
+use reqpath_api::v1::IncidentView;
 use reqpath_catalog::{Alerting, AlertingCommand, Catalog, Command, Incident, Receiver, Stage, State};
 use reqpath_platform::owned;
 use reqpath_records::MILLISECOND_NS;
@@ -17,7 +18,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::{Courier, Message};
-use crate::v1::IncidentView;
 
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
