@@ -193,6 +193,15 @@ The check wanted it at the acknowledgement, and failed when a publisher of the s
 A second reader, a model, agreed that the old check was wrong. It also asked that no pause before that call be over 250 ms, which the check now demands.
 That replacement was wrong too, and failed the first time that the case came again: work ends 10 µs after its last call, and the check now asks for just that.
 
+It failed once more, and its next two mends (`9cae65da`, `297947ff`) were then read by a model that had not written them. They were loose and still unsteady:
+
+- Any later call of any client would do as the end, and so would the acknowledgement of a message that went on to make calls.
+- A message that the order passes over ends at a watermark, which is no call's end. That is from reading.
+
+Each mend had copied a little more of the agent's rules. The cause was the scene: in a file the consumer was one process with three other clients that ran beside it.
+Now each consumer has an address of its own. One makes no call, so its work must end at its acknowledgement, as the first check asked. The other makes one call for its one message,
+and must end 10 µs after that call and be its parent. Only if it paused for 250 ms may it end at the acknowledgement, with no child. Of 44 staged pauses of up to 1.5 s, each gave one of those two answers.
+
 ## A second reading from `6c1aaaa1` to `7e8a008e`
 
 By a model that wrote none of these changes. It only read them, and ran nothing. It left out `.ci/checks/accuracy` and the linker's tests.

@@ -17,6 +17,7 @@ from harness.sandbox import Host, Process, run
 
 MONGODB, MEMCACHED, AMQP, NATS, DNS, FASTCGI, SMTP = 27017, 11211, 5672, 4222, 53, 9000, 25
 SQL_SERVER, CASSANDRA, MQTT, THRIFT = 1433, 9042, 1883, range(9090, 9094)
+MQTT_WORKER = "127.0.0.3"
 # How soon after a request the manual lets a close be in doubt.
 HALF_CLOSE_NS = 50_000_000
 # The agent ends a consumer's work this long after its last call.
@@ -50,7 +51,7 @@ def start_servers(host: Host) -> int:
     run("openssl", "req", "-x509", "-nodes", "-subj", "/CN=mx.test", "-out", certificate, "-keyout", key)
     host.start("smtp", sys.executable, CLIENTS / "mail.py", "serve", SMTP, certificate, key).wait_to_say("serving")
     host.serve("mocks", THRIFT[-1], sys.executable, CLIENTS / "mocks.py", certificate, key)
-    (folder / "topics").write_text("user shop\ntopic orders\ntopic ready\n")
+    (folder / "topics").write_text("user shop\ntopic orders\ntopic ready\ntopic jobs\ntopic results\n")
     rights = f"user root\nallow_anonymous true\nacl_file {folder}/topics"
     (folder / "mosquitto.conf").write_text(f"listener {MQTT} 127.0.0.1\n{rights}\n")
     host.serve("mosquitto", MQTT, "mosquitto", "-c", folder / "mosquitto.conf")
@@ -196,32 +197,23 @@ class Comparison:
     def mqtt(self) -> str:
         wanted = {"send orders 0 ok": 4, "send orders 0 None": 2, "process orders 0 ok": 4, "process orders 0 None": 2}
         # Only version 5 tells a client that it may not publish there.
-        wanted |= {"send admin 0 ok": 1, "send admin 135 rejected": 1, "login 0 ok": 4, "subscribe 0 ok": 2}
-        self.calls(MQTT, "mqtt", wanted)
+        wanted |= {"send admin 0 ok": 1, "send admin 135 rejected": 1, "login 0 ok": 6, "subscribe 0 ok": 3}
+        self.calls(MQTT, "mqtt", wanted | {"send jobs 0 ok": 1, "process jobs 0 ok": 1, "send results 0 ok": 1})
         self.messages(MQTT)
 
-        def answers(end: str) -> list[int]:
-            kinds = self.tshark(MQTT, "mqtt", "mqtt.msgtype", f"tcp.{end}=={MQTT}")
-            return sorted(at for at, kind in kinds if kind in ("2", "4", "7", "9"))
+        def answers(only: str) -> list[int]:
+            return [at for at, kind in self.tshark(MQTT, "mqtt", "mqtt.msgtype", only) if kind in ("2", "4", "7", "9")]
 
-        answered = [span for span in self.at(MQTT) if span.get("outcome")]
-        # A consumer's work lasts until its last call, and in a file all clients of one address are one process.
-        calls = [span for span in self.spans if span["kind"] == "client"]
-        works = sorted((it for it in answered if it.get("exchange") == "process"), key=lambda it: it["start_ns"])
-        for work, answer_ns in zip(works, answers("dstport"), strict=True):
-            end_ns = work["end_ns"]
-            own = [it for it in calls if it["instance"] == work["instance"] and it["start_ns"] >= work["start_ns"]]
-            # Only one that has made no call, and waits behind another message, may end without a turn.
-            turns_ns = [TURN_NS] if any(it.get("observed") == work["id"] for it in own) else [0, TURN_NS]
-            ends_ns = {(it.get("end_ns") or it["start_ns"]) + turn_ns for it in own for turn_ns in turns_ns}
-            is_last = end_ns == answer_ns or (end_ns > answer_ns and end_ns in ends_ns)
-            expect(is_last, True, f"the work that was acknowledged at {answer_ns} ends at {end_ns}")
-            # It does not go on across a pause.
-            busy_ns = answer_ns
-            for call in sorted((it for it in own if it["start_ns"] <= end_ns), key=lambda it: it["start_ns"]):
-                expect(call["start_ns"] - busy_ns <= WORK_PAUSE_NS_MAX, True, f"the pause before {call['start_ns']}")
-                busy_ns = max(busy_ns, call.get("end_ns") or call["start_ns"])
-        return self.ends([span for span in answered if span.get("exchange") != "process"], answers("srcport"))
+        (job,), (call,) = (
+            [it for it in self.at(MQTT) if it["method"] == name] for name in ("process jobs", "send results")
+        )
+        (acknowledged_ns,) = answers(f"tcp.dstport=={MQTT} && ip.src=={MQTT_WORKER}")
+        # A starved worker may pause for so long that its work is taken to be over.
+        is_given_up = call["start_ns"] - acknowledged_ns >= WORK_PAUSE_NS_MAX and "observed" not in call
+        wanted_end = (acknowledged_ns, None) if is_given_up else (call["end_ns"] + TURN_NS, job["id"])
+        expect((job["end_ns"], call.get("observed")), wanted_end, "the end of the work, and its call's parent")
+        others = [span for span in self.at(MQTT) if span.get("outcome") and span is not job]
+        return self.ends(others, answers(f"tcp.port=={MQTT} && ip.src!={MQTT_WORKER}"))
 
     def dns(self) -> str:
         wanted = {"rates.shop.internal 0 ok": 4, "{id}.shop.internal 3 rejected": 4, "example.com 5 rejected": 4}

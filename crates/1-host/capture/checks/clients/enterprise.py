@@ -4,6 +4,7 @@ import contextlib
 import queue
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import paho.mqtt.client as mqtt
 import pymssql
@@ -20,6 +21,8 @@ from thriftpy2.rpc import client_context
 from thriftpy2.thrift import TApplicationException
 
 MQTT = 1883
+# In a file all clients of one address are one process, so a consumer would seem to make the other clients' calls.
+IDLE_CONSUMER, WORKER = "127.0.0.2", "127.0.0.3"
 PATIENCE_S = 60
 
 
@@ -79,11 +82,11 @@ def thrift() -> None:
                 rates.cancel()
 
 
-def mqtt_client(version: mqtt.MQTTProtocolVersion, events: "queue.Queue[object]") -> mqtt.Client:
+def mqtt_client(version: mqtt.MQTTProtocolVersion, events: "queue.Queue[Any]", address: str = HOST) -> mqtt.Client:
     client = mqtt.Client(mqtt.CallbackAPIVersion.VERSION2, protocol=version)
     client.on_connect = client.on_subscribe = client.on_message = lambda *event: events.put(event)
     client.username_pw_set("shop", "CANARY")
-    client.connect(HOST, MQTT)
+    client.connect(HOST, MQTT, bind_address=address)
     client.loop_start()
     events.get(timeout=PATIENCE_S)
     return client
@@ -92,8 +95,8 @@ def mqtt_client(version: mqtt.MQTTProtocolVersion, events: "queue.Queue[object]"
 def messages() -> None:
     """Each version publishes to a subscriber of the other."""
     for own, other in [(mqtt.MQTTv311, mqtt.MQTTv5), (mqtt.MQTTv5, mqtt.MQTTv311)]:
-        events: queue.Queue[object] = queue.Queue()
-        producer, consumer = mqtt_client(own, events), mqtt_client(other, events)
+        events: queue.Queue[Any] = queue.Queue()
+        producer, consumer = mqtt_client(own, events), mqtt_client(other, events, IDLE_CONSUMER)
         consumer.subscribe([("orders", 2), ("ready", 0)])
         events.get(timeout=PATIENCE_S)
         alias = Properties(PacketTypes.PUBLISH)
@@ -111,7 +114,23 @@ def messages() -> None:
             client.loop_stop()
 
 
+def work() -> None:
+    """A worker acknowledges its one message, and then makes a call for it."""
+    events: queue.Queue[Any] = queue.Queue()
+    producer, worker = mqtt_client(mqtt.MQTTv5, events), mqtt_client(mqtt.MQTTv5, events, WORKER)
+    worker.manual_ack_set(True)
+    worker.subscribe("jobs", 1)
+    events.get(timeout=PATIENCE_S)
+    producer.publish("jobs", "CANARY", 1).wait_for_publish()
+    *_, job = events.get(timeout=PATIENCE_S)
+    worker.ack(job.mid, job.qos)
+    worker.publish("results", "", 1).wait_for_publish()
+    for client in (producer, worker):
+        client.disconnect()
+        client.loop_stop()
+
+
 if __name__ == "__main__":
-    talks: list[Callable[[], None]] = [sql_server, cassandra, thrift, messages]
+    talks: list[Callable[[], None]] = [sql_server, cassandra, thrift, messages, work]
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda talk: talk(), talks))
