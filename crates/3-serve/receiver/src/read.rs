@@ -6,16 +6,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use prost::Message;
 use reqpath_catalog::Parcel;
-use reqpath_otlp::proto::trace::v1::TracesData;
 use reqpath_otlp::sdk::{Request, SdkSpan, SdkSpans};
 use reqpath_records::TraceId;
 use reqpath_segments::Bounds;
 use tokio::time::timeout;
 
-use crate::Receiver;
 use crate::parcel::{Entry, Head, Page, decode_page, extents, root_key};
+use crate::request::decode_stored;
+use crate::{Contents, Receiver};
 
 const READS_AT_ONCE: usize = 32;
 const READ_WITHIN: Duration = Duration::from_secs(3);
@@ -75,6 +74,18 @@ fn joined(mut all: Vec<Entry>, more: impl IntoIterator<Item = Entry>) -> Result<
     if bytes > FOUND_BYTES_MAX { Err(format!("they take over {FOUND_BYTES_MAX} bytes")) } else { Ok(all) }
 }
 
+fn spans_of(entries: &[Entry]) -> Result<Vec<SdkSpan>, String> {
+    let decoded = entries.iter().map(|entry| decode_stored(&entry.value).map_err(|cause| cause.to_string()));
+    Ok(SdkSpan::all_of(decoded.collect::<Result<Vec<_>, _>>()?))
+}
+
+impl Contents {
+    /// The spans that were taken, as a look-up would read them.
+    pub fn read_back(&self) -> Result<Vec<SdkSpan>, String> {
+        spans_of(&self.traces)
+    }
+}
+
 #[async_trait]
 impl SdkSpans for Receiver {
     fn has_any(&self) -> bool {
@@ -82,9 +93,7 @@ impl SdkSpans for Receiver {
     }
 
     async fn of_trace(&self, id: TraceId, start_ns: RangeInclusive<i64>) -> Result<Vec<SdkSpan>, String> {
-        let entries = self.find(|head| &head.traces, id.0..=id.0, start_ns).await?;
-        let decoded = entries.iter().map(|entry| TracesData::decode(&*entry.value).map_err(|cause| cause.to_string()));
-        Ok(SdkSpan::all_of(decoded.collect::<Result<Vec<_>, _>>()?))
+        spans_of(&self.find(|head| &head.traces, id.0..=id.0, start_ns).await?)
     }
 
     async fn first_requests(&self, start_ns: RangeInclusive<i64>) -> Result<Vec<Request>, String> {

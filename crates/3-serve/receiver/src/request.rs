@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::io::Read;
 
 use bytes::Bytes;
-use prost::Message;
+use prost::{DecodeError, Message};
 use reqpath_access::otlp::BODY_BYTES_MAX;
 use reqpath_otlp::proto::common::v1::InstrumentationScope;
 use reqpath_otlp::proto::resource::v1::Resource;
-use reqpath_otlp::proto::trace::v1::{ResourceSpans, Span, TracesData};
+use reqpath_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData};
 use reqpath_otlp::sdk::Request;
 use reqpath_segments::Bounds;
 use serde::Deserialize;
@@ -85,6 +85,23 @@ fn check_ids(span: Span) -> Result<Span, String> {
     let is_id = |id: &[u8], length| id.len() == length && id.iter().any(|&byte| byte != 0);
     let is_sound = is_id(&span.trace_id, 16) && is_id(&span.span_id, 8) && matches!(span.parent_span_id.len(), 0 | 8);
     if is_sound { Ok(span) } else { Err("a trace id must have 16 bytes and a span id 8, not all of them zero".into()) }
+}
+
+/// Decodes each level alone, as it was checked. Decoded as one message, a deeply nested value would pass the limit on depth.
+pub(crate) fn decode_stored(entry: &[u8]) -> Result<TracesData, DecodeError> {
+    let of_scope = |bytes| {
+        let Level { owner, parts } = Level::decode(bytes)?;
+        let spans = parts.into_iter().map(Span::decode).collect::<Result<_, _>>()?;
+        Ok(ScopeSpans { scope: Some(InstrumentationScope::decode(owner)?), spans, ..ScopeSpans::default() })
+    };
+    let of_resource = |bytes| {
+        let Level { owner, parts } = Level::decode(bytes)?;
+        let scope_spans = parts.into_iter().map(of_scope).collect::<Result<_, DecodeError>>()?;
+        Ok(ResourceSpans { resource: Some(Resource::decode(owner)?), scope_spans, ..ResourceSpans::default() })
+    };
+    let resource_spans =
+        Outer::decode(entry)?.resources.into_iter().map(of_resource).collect::<Result<_, DecodeError>>()?;
+    Ok(TracesData { resource_spans })
 }
 
 impl Contents {
@@ -164,7 +181,7 @@ mod tests {
 
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
-    use reqpath_otlp::proto::trace::v1::ScopeSpans;
+    use reqpath_otlp::proto::common::v1::{AnyValue, ArrayValue, any_value};
     use reqpath_otlp::text;
 
     use super::*;
@@ -212,6 +229,18 @@ mod tests {
         let contents = Contents::decode(body.into(), Encoding::Protobuf, false).unwrap();
         assert_eq!((contents.spans, contents.rejected, contents.traces.len()), (2, 3, 1));
         assert_eq!(contents.traces[0].value, request(1, [span(1, "kept"), span(1, "also")].into_iter()));
+    }
+
+    #[test]
+    fn a_span_with_deeply_nested_values_is_either_rejected_or_readable() {
+        let mut attribute = text("k", "v");
+        for _ in 0..60 {
+            let array = any_value::Value::ArrayValue(ArrayValue { values: Vec::from_iter(attribute.value) });
+            attribute.value = Some(AnyValue { value: Some(array) });
+            let body = request(1, [Span { attributes: vec![attribute.clone()], ..span(1, "deep") }].into_iter());
+            let contents = Contents::decode(body.into(), Encoding::Protobuf, false).unwrap();
+            assert_eq!(contents.read_back().map(|spans| spans.len() as u64), Ok(1 - contents.rejected));
+        }
     }
 
     #[test]

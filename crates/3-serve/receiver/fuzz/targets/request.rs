@@ -1,11 +1,17 @@
-//! The body of an OTLP request, in each encoding. Its first byte picks that.
+//! The body of an OTLP request, whose first byte picks its encoding. Each span that is taken can be read back and placed.
 #![no_main]
 
+use reqpath_otlp::sdk::{place, text_of};
 use reqpath_receiver::{Contents, Encoding};
+use reqpath_records::{Instance, Kind, Span, SpanId};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    if let [choice, body @ ..] = input {
-        let encoding = if choice & 1 == 0 { Encoding::Protobuf } else { Encoding::Json };
-        _ = Contents::decode(body.to_vec().into(), encoding, choice & 2 != 0);
-    }
+    let [choice, body @ ..] = input else { return };
+    let encoding = if choice & 1 == 0 { Encoding::Protobuf } else { Encoding::Json };
+    let Ok(contents) = Contents::decode(body.to_vec().into(), encoding, choice & 2 != 0) else { return };
+    let spans = contents.read_back().unwrap();
+    assert!(spans.len() as u64 <= contents.spans && spans.is_empty() == (contents.spans == 0));
+    let served = |start_ns| Span::new(SpanId(1), Instance::named("a", "a", "a"), Kind::Server, "GET /".into(), start_ns);
+    assert_eq!(place(&spans, &[&served(0), &served(1_000), &served(i64::MAX)]).len(), spans.len());
+    spans.iter().flat_map(|it| &it.span.attributes).for_each(|attribute| _ = text_of(&attribute.value));
 });
