@@ -30,6 +30,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     finding(&mut page, &overview);
     failures(&mut page, &overview, args.limit);
     slowdowns(&mut page, &overview, args.limit);
+    crate::against::show(&mut page, &overview.against, args.limit);
     page.print()
 }
 

@@ -3,6 +3,7 @@
 #[macro_use]
 mod program;
 
+mod against;
 mod agent;
 mod allocator;
 mod backup;
@@ -19,12 +20,14 @@ mod init;
 mod kubernetes_secrets;
 mod labels;
 mod local_cluster;
+mod map;
 mod node;
 mod query;
 mod reconstruct;
 mod remote;
 mod replay;
 mod rotate_credentials;
+mod route;
 mod score;
 mod scratch_cluster;
 mod search;
@@ -83,6 +86,10 @@ enum Command {
     Incidents(incidents::Args),
     /// Show one service's routes, statements, instances, versions, callers and callees
     Service(service::Args),
+    /// Show who needs one route: its callers, entry points and teams, and when each was last seen
+    Route(route::Args),
+    /// Show the services and the calls between them
+    Map(map::Args),
     /// Find traces
     Search(search::Args),
     /// Find spans, or count and measure them over time, with TraceQL
@@ -118,6 +125,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Failures(args) => failures::run(args),
         Command::Incidents(args) => incidents::run(args),
         Command::Service(args) => service::run(args),
+        Command::Route(args) => route::run(args),
+        Command::Map(args) => map::run(args),
         Command::Size(args) => size::run(args),
         Command::Search(args) => search::run(args),
         Command::Query(args) => query::run(args),

@@ -1,8 +1,9 @@
 //! `reqpath service`: one service's routes, statements, instances, versions, callers and callees.
 
-use reqpath_api::text::{count, duration, percent, period, rate};
+use reqpath_api::text::{count, duration, percent, period};
 use reqpath_api::v1::{ServiceQuery, ServiceRow, ServiceRows, StatusCount};
 
+use crate::against::{self, figures};
 use crate::remote::Remote;
 use crate::terminal::{Page, print_json};
 
@@ -27,12 +28,12 @@ pub struct Args {
 fn cells(ServiceRow { name, detail, traffic, refusals, statuses, .. }: &ServiceRow) -> [String; 6] {
     let name = detail.as_ref().map_or(name.clone(), |detail| format!("{name} {detail}"));
     let name = if *refusals > 0 { format!("{name} (refused connections)") } else { name };
-    let [median, slow] = [traffic.p50_ns, traffic.p99_ns].map(|ns| ns.map_or("-".into(), duration));
+    let [rate, failed, median, slow] = figures(traffic);
     let share = |calls: u64| percent(calls as f64 / traffic.calls.max(1) as f64);
     let statuses = statuses.iter().take(STATUSES_SHOWN).map(|StatusCount { status, class, calls }| {
         format!("{}{status} ({})", if class == "grpc" { "gRPC " } else { "" }, share(*calls))
     });
-    [name, rate(traffic.per_second), share(traffic.failed), median, slow, Vec::from_iter(statuses).join(", ")]
+    [name, rate, failed, median, slow, Vec::from_iter(statuses).join(", ")]
 }
 
 #[tokio::main]
@@ -63,9 +64,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         page.line("");
         page.row([title, "RATE", "FAILED", "MEDIAN", "99TH", "OTHER THAN OK"]);
         rows.iter().take(args.limit).for_each(|row| page.row(cells(row)));
-        if let more @ 1.. = rows.len().saturating_sub(args.limit) + left_out {
-            page.line(format!("and {more} more"));
-        }
+        page.note_more(rows.len() + left_out, args.limit.min(rows.len()));
     }
     if !service.statements.is_empty() {
         page.line("");
@@ -74,5 +73,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     for it in service.statements.into_iter().take(args.limit) {
         page.row([count(it.sampled), duration(it.mean_ns), it.example.to_string(), it.text]);
     }
+    against::show(&mut page, &service.against, args.limit);
     page.print()
 }

@@ -50,6 +50,13 @@ impl Page {
         self.0.push('\n');
     }
 
+    /// Ends a table of which only the first rows are shown.
+    pub fn note_more(&mut self, rows: usize, shown: usize) {
+        if rows > shown {
+            self.line(format!("and {} more", rows - shown));
+        }
+    }
+
     pub fn note_coverage(&mut self, coverage: &Coverage) {
         partial_notice(coverage).into_iter().for_each(|notice| self.line(notice));
     }

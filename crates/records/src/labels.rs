@@ -10,7 +10,7 @@ use crate::{Batch, NAME_BYTES_MAX, Name, Span};
 
 const SEPARATOR: char = '\n';
 /// These are kept first where not all fit.
-const USUAL_KEYS: [&str; 5] = [Labels::VERSION, "zone", "namespace", "team", Labels::POD];
+const USUAL_KEYS: [&str; 5] = [Labels::VERSION, "zone", "namespace", Labels::TEAM, Labels::POD];
 
 /// Keys and values as one interned text, so that a span carries them for the price of a pointer.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -20,6 +20,7 @@ impl Labels {
     /// Every span has this one, from its instance. No set holds it.
     pub const HOST: &str = "host";
     pub const POD: &str = "pod";
+    pub const TEAM: &str = "team";
     pub const VERSION: &str = "version";
 
     /// `None` if there are none. It leaves out what is empty or has a line break, and what does not fit in a name.

@@ -23,8 +23,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::problem::Problem;
 use crate::v1::{
     Answered, BINARY_PAGE, CompareQuery, Compared, Found, Groups, GroupsQuery, Incidents, IncidentsQuery,
-    InstanceHealth, Overview, OverviewQuery, ProcessUse, Question, Releases, ReleasesQuery, Selection, ServicePage,
-    ServiceQuery, StatusQuery, TraceView,
+    InstanceHealth, MapQuery, Overview, OverviewQuery, ProcessUse, Question, Releases, ReleasesQuery, RoutePage,
+    RouteQuery, Selection, ServiceMap, ServicePage, ServiceQuery, StatusQuery, TraceView,
 };
 use crate::{Length, Moment};
 
@@ -121,6 +121,14 @@ impl Client {
 
     pub async fn service(&self, name: &str, query: &ServiceQuery) -> Result<ServicePage, ClientError> {
         self.json(&format!("services/{}", utf8_percent_encode(name, NON_ALPHANUMERIC)), query).await
+    }
+
+    pub async fn route(&self, service: &str, query: &RouteQuery) -> Result<RoutePage, ClientError> {
+        self.json(&format!("services/{}/route", utf8_percent_encode(service, NON_ALPHANUMERIC)), query).await
+    }
+
+    pub async fn map(&self, query: &MapQuery) -> Result<ServiceMap, ClientError> {
+        self.json("map", query).await
     }
 
     pub async fn incidents(&self, query: &IncidentsQuery) -> Result<Incidents, ClientError> {

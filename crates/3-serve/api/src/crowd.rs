@@ -24,10 +24,11 @@ use crate::{Length, Moment, Period, Problem, wall_ns};
 
 /// They add up a whole period, and their answers depend on nothing but the address. The first three are views of
 /// the present, unless they are asked for more.
-const SUMMING_ROUTES: [&str; 7] = [
+const SUMMING_ROUTES: [&str; 8] = [
     "/api/v1/overview",
     "/api/v1/map",
     "/api/v1/services/{service}",
+    "/api/v1/services/{service}/route",
     "/api/v1/compare",
     "/api/v1/labels",
     "/api/v1/releases",

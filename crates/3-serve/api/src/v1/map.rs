@@ -7,34 +7,42 @@ use axum::extract::State;
 use reqpath_blame::{Party, topic};
 use reqpath_records::{Exchange, Name};
 use reqpath_store::figures::{Beyond, Site};
-use reqpath_store::{Entry, OPERATION_GRAIN_NS, Rollup};
+use reqpath_store::{Entry, OPERATION_GRAIN_NS, Rollup, RollupQuery};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::against::{Against, View};
 use super::evidence_loader::{EvidenceLoader, Scope};
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use super::{Coverage, Label};
 use crate::problem::{Answer, Problem, Query};
 use crate::sources::{Shared, Sources};
-use crate::{Moment, Period};
+use crate::{Length, Moment, Period};
 
 /// A few calls always lie across the edge of a period, or are lost.
 const UNREPORTED_CALLS_MAX: f64 = 5.0;
 const REPORTED_SHARE_MIN: f64 = 0.8;
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, clap::Args)]
 #[serde(deny_unknown_fields)]
-pub(super) struct MapQuery {
-    /// `15m` (ago), RFC 3339, or Unix time. Five minutes before `until` unless given
+pub struct MapQuery {
+    /// The period's start: `15m` (ago), RFC 3339, or Unix time. Five minutes before its end unless given
+    #[arg(long, value_name = "TIME")]
     #[param(value_type = Option<String>)]
-    since: Option<Moment>,
-    /// Now unless given
+    pub since: Option<Moment>,
+    /// The period's end. Now unless given
+    #[arg(long, value_name = "TIME")]
     #[param(value_type = Option<String>)]
-    until: Option<Moment>,
+    pub until: Option<Moment>,
     /// Only the calls of requests that pass through an instance with this label, such as `namespace=prod`. Repeat it for more
-    #[serde(default)]
+    #[arg(long, value_name = "KEY=VALUE")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[param(value_type = Option<Vec<String>>)]
-    label: Vec<Label>,
+    pub label: Vec<Label>,
+    /// Also list what is new, has gone or has changed since the same period this long before, such as `7d`
+    #[arg(long, value_name = "DURATION")]
+    #[param(value_type = Option<String>)]
+    pub against: Option<Length>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -45,6 +53,8 @@ pub struct ServiceMap {
     pub edges: Vec<MapEdge>,
     /// In order of name.
     pub queues: Vec<MapQueue>,
+    /// Only if it was asked for.
+    pub against: Option<Against>,
     pub coverage: Coverage,
 }
 
@@ -122,11 +132,13 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
     });
     let mut coverage = status_snapshot.coverage(asked, Some(&rollup), &scope.unread);
     coverage.partial_because.extend(sources.removals(status_snapshot.now_ns).of_rollups(asked));
+    let narrowing = RollupQuery { labels: scope.labels, ..RollupQuery::default() };
     Ok(Json(ServiceMap {
         period,
         services,
         edges: edges.collect(),
         queues: queues(&rollup, &roots.loose, seconds),
+        against: sources.against(View::Map, [query.since, query.until], query.against, narrowing).await?,
         coverage,
     }))
 }

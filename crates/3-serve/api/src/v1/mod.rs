@@ -4,6 +4,7 @@
 //! milliseconds, as offsets, or as text. Only the status and the trace file format keep their 64-bit integers.
 
 mod absence;
+mod against;
 mod compare;
 mod comparison;
 mod confinement;
@@ -28,6 +29,7 @@ mod query;
 mod recurrence;
 mod related;
 mod releases;
+mod route;
 mod sdk;
 mod search;
 mod selection;
@@ -49,6 +51,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use absence::{Absence, AbsenceCause};
+pub use against::{Against, Change, Changes};
 pub use compare::{CompareQuery, Compared, ComparedCall, Contrast, Difference};
 pub use comparison::{FailureGroup, Slowdown};
 pub(crate) use export::BINARY_PAGE;
@@ -58,17 +61,18 @@ pub(crate) use health::StatusQuery;
 pub use health::{Clock, InstanceHealth, ProcessUse};
 pub use incidents::{IncidentView, Incidents, IncidentsQuery};
 pub use labels::Label;
-pub use map::ServiceMap;
+pub use map::{MapQuery, Seen, ServiceMap};
 pub use overview::{Overview, OverviewQuery};
 pub use query::{Answered, Attribute, Match, MatchedSpan, Measurement, Question, Series, Unit};
 pub(crate) use query::{STEPS_MAX, USUAL_PERIOD, parse as parse_query};
 pub use releases::{Release, Releases, ReleasesQuery};
+pub use route::{Dependent, Dependents, RoutePage, RouteQuery, Usage};
 pub(crate) use sdk::Placed;
 pub use sdk::SdkSpanView;
 pub use search::{Found, TraceSummary};
 pub use selection::{Order, Selection, Side};
 pub use service::{ServicePage, ServiceQuery, ServiceRow, ServiceRows, StatusCount};
-pub use tally::Place;
+pub use tally::{Place, Traffic};
 pub(crate) use trace::family_of;
 pub use tree::{Link, QueueView, SpanView, TraceView};
 
@@ -93,6 +97,7 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
         .routes(routes!(compare::compare))
         .routes(routes!(names::services))
         .routes(routes!(service::service))
+        .routes(routes!(route::route))
         .routes(routes!(names::methods))
         .routes(routes!(search::search))
         .routes(routes!(query::query))

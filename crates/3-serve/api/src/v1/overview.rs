@@ -9,18 +9,19 @@ use reqpath_store::{Filter, OPERATION_GRAIN_NS, REQUEST_GRAIN_NS, Rollup, Rollup
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::against::{Against, View};
 use super::comparison::{Entry, FailureGroup, Slowdown, Tally, Totals, failure_groups, slowdowns};
 use super::evidence_loader::{EvidenceLoader, Scope};
 use super::example::corroborate;
 use super::finding::{Grounds, Suspect};
 use super::recurrence::recurring;
-use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
+use super::tally::{Traffic, USUAL_PERIOD, cut, seconds_covered, whole};
 use super::{Coverage, Finding, Label, Mood, Place};
 use crate::problem::{Answer, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 use crate::status_snapshot::unreported_share;
-use crate::{Moment, Period};
+use crate::{Length, Moment, Period};
 
 const CHART_STEPS_MAX: i64 = 120;
 const FAILURE_GROUPS_MAX: usize = 100;
@@ -56,6 +57,10 @@ pub struct OverviewQuery {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[param(value_type = Option<Vec<String>>)]
     pub label: Vec<Label>,
+    /// Also list what is new, has gone or has changed since the same period this long before, such as `7d`
+    #[arg(long, value_name = "DURATION")]
+    #[param(value_type = Option<String>)]
+    pub against: Option<Length>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -92,6 +97,8 @@ pub struct Overview {
     pub similar: Vec<Place>,
     /// From the oldest stored trace to the newest.
     pub stored: Option<Period>,
+    /// Only if it was asked for.
+    pub against: Option<Against>,
     pub coverage: Coverage,
 }
 
@@ -107,7 +114,11 @@ pub struct Baseline {
 #[utoipa::path(get, path = "/api/v1/overview", params(OverviewQuery),
     responses((status = OK, body = Overview), (status = "default", body = Problem)))]
 pub(super) async fn overview(State(sources): Shared, Query(query): Query<OverviewQuery>) -> Answer<Overview> {
-    overview_of(&sources, query, Asker::Reader).await.map(|review| Json(review.overview))
+    let OverviewQuery { since, until, entry_service, entry_method, label, against } = query.clone();
+    let narrowing = RollupQuery { entry_service, entry_method, labels: Label::pairs(&label), ..RollupQuery::default() };
+    let overview = overview_of(&sources, query, Asker::Reader).await?.overview;
+    let against = sources.against(View::Overview, [since, until], against, narrowing).await?;
+    Ok(Json(Overview { against, ..overview }))
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -259,6 +270,7 @@ pub async fn overview_of(sources: &Sources, query: OverviewQuery, asker: Asker) 
         reached_from,
         similar,
         stored,
+        against: None,
         coverage,
     };
     Ok(Review { overview, suspects, is_blind, evidence_loader })
@@ -271,10 +283,6 @@ fn last_request_ms(chart: &Rollup) -> Option<i64> {
 
 fn within(period: Period) -> Filter {
     Filter { from_ns: Some(period.since_ns()), until_ns: Some(period.until_ns()), ..Filter::default() }
-}
-
-fn cut<T>(list: &mut Vec<T>, length_max: usize) -> usize {
-    list.drain(length_max.min(list.len())..).len()
 }
 
 fn baseline_of(period: Period, usual_until_ms: Option<i64>, stored: Period) -> Option<Period> {

@@ -12,13 +12,14 @@ use reqpath_store::{Load, OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX, Reques
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::against::{Against, View};
 use super::statements::Statement;
-use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
+use super::tally::{Traffic, USUAL_PERIOD, cut, seconds_covered, whole};
 use super::{Coverage, Label, Release};
 use crate::problem::{Answer, Path, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::Shared;
-use crate::{Moment, Period};
+use crate::{Length, Moment, Period};
 
 const ROWS_MAX: usize = 100;
 
@@ -39,6 +40,10 @@ pub struct ServiceQuery {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[param(value_type = Option<Vec<String>>)]
     pub label: Vec<Label>,
+    /// Also list what is new, has gone or has changed since the same period this long before, such as `7d`
+    #[arg(long, value_name = "DURATION")]
+    #[param(value_type = Option<String>)]
+    pub against: Option<Length>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -63,6 +68,8 @@ pub struct ServicePage {
     pub calls: ServiceRows,
     /// The queries that it sent or was sent, those that took most time first.
     pub statements: Vec<Statement>,
+    /// Only if it was asked for.
+    pub against: Option<Against>,
     pub coverage: Coverage,
 }
 
@@ -123,8 +130,7 @@ impl Lengths {
     fn rows(&self, all: BTreeMap<Names, Loads>) -> ServiceRows {
         let mut rows = Vec::from_iter(all.into_iter().map(|(names, loads)| self.row(names, loads)));
         rows.sort_by_key(|row| Reverse((row.traffic.failed + row.refusals, row.traffic.calls)));
-        let left_out = rows.drain(ROWS_MAX.min(rows.len())..).len();
-        ServiceRows { rows, left_out }
+        ServiceRows { left_out: cut(&mut rows, ROWS_MAX), rows }
     }
 }
 
@@ -180,12 +186,15 @@ pub(super) async fn service(
         false => (period, ((period.length_ms() - 1) / steps + 1) * MILLISECOND_NS),
     };
     let (labels, unread) = (Label::pairs(&query.label), Unread::default());
+    let narrowing = RollupQuery { labels: labels.clone(), ..RollupQuery::default() };
+    let against = sources.against(View::Service(&name), [query.since, query.until], query.against, narrowing);
     let query = RollupQuery { step_ns, labels: labels.clone(), ..whole(period, true) };
     let of_service = RollupQuery { service: Some(name.clone()), ..query.clone() };
-    let (rollup, members, changes) = tokio::try_join!(
+    let (rollup, members, changes, against) = tokio::try_join!(
         async { Ok(sources.traces.rollup(&query).await?.noting(&unread)) },
         sources.members_in_requests(of_service, &unread),
         sources.releases_through(Some(&name), &labels, period, &unread),
+        against,
     )?;
     let mut directory = Directory::default();
     directory.learn(&rollup);
@@ -231,6 +240,7 @@ pub(super) async fn service(
         callees: lengths.rows(by(&|site| Some((callee(site)?, None)))),
         calls: lengths.rows(by(&|site| Some((callee(site)?, Some(site.method.to_string()))))),
         statements,
+        against,
         coverage,
     }))
 }

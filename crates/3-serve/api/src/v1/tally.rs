@@ -90,3 +90,8 @@ pub(super) fn seconds_covered(rollup: &Rollup, stored: Option<Period>) -> f64 {
     let length_ms = stored.and_then(|stored| stored.overlap(covered)).map_or(0, Period::length_ms);
     (length_ms as f64 / 1e3).max(1.0)
 }
+
+/// Returns how many were left out.
+pub(super) fn cut<T>(list: &mut Vec<T>, length_max: usize) -> usize {
+    list.drain(length_max.min(list.len())..).len()
+}

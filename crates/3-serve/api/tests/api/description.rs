@@ -30,8 +30,9 @@ async fn every_described_route_answers_as_described() {
     for (path, item) in paths {
         let address = path.replace("{span}", &runner_up.to_string()).replace("{id}", &last.id.to_string());
         let address = address.replace("{service}", "web");
-        assert!(server.json(&format!("{address}?colour=red"), 400).await["error"].is_string(), "{path}");
-        let response = server.get(&address).await;
+        let required = if path.ends_with("/route") { "method=GET%20/" } else { "" };
+        assert!(server.json(&format!("{address}?colour=red&{required}"), 400).await["error"].is_string(), "{path}");
+        let response = server.get(&format!("{address}?{required}")).await;
         assert_eq!(response.status(), 200, "{path}");
         let media_type = response.headers()["content-type"].to_str().unwrap();
         for (status, described) in item["get"]["responses"].as_object().unwrap() {

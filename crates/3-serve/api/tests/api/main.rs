@@ -1,5 +1,6 @@
 //! The routes, over real sockets and a store in memory.
 
+mod against;
 mod agreement;
 mod all_clear;
 mod blame;
@@ -20,6 +21,7 @@ mod proofs;
 mod queues;
 mod reach;
 mod releases;
+mod route;
 mod scene;
 mod shares;
 mod status;

@@ -156,7 +156,11 @@ async fn no_route_is_short_and_silent() {
         let batches = if workers == WorkerIds::Reached { &[sealed, unsealed][..] } else { &[sealed] };
         let broken = Server::of(router_of(batches, readable_from, workers, None)).await;
         let address = path.replace("{span}", &runner_up.to_string()).replace("{id}", &last.id.to_string());
-        let needed = if path.starts_with("/api/metrics/") { "?service=web&quantile=0.5" } else { "" };
+        let needed = match path {
+            "/api/v1/services/{service}/route" => "?method=GET%20/",
+            _ if path.starts_with("/api/metrics/") => "?service=web&quantile=0.5",
+            _ => "",
+        };
         let address = address.replace("{service}", "web") + needed;
         let ((whole_status, is_part, whole), (status, is_declared, given)) =
             (answer(&sound, &address).await, answer(&broken, &address).await);

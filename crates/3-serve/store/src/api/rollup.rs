@@ -1,6 +1,6 @@
 use std::num::NonZeroU32;
 
-use crate::figures::{Accusation, Sheet};
+use crate::figures::{Accusation, Sheet, Site};
 use reqpath_records::{Member, Name, Reason, SECOND_NS};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,9 @@ pub struct RollupQuery {
     pub about: About,
     /// For members and versions: only this service's.
     pub service: Option<String>,
+    /// For a route: its method.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub method: Option<String>,
     /// Only the members that have all of them, or the requests that pass through such a member, with all their traces.
     /// Those are counted anew, from a sample if they are many, and `partial` then says so.
     pub labels: Vec<(String, String)>,
@@ -55,8 +58,10 @@ pub enum About {
     Traces,
     /// Fills only `members`, at [`OPERATION_GRAIN_NS`].
     Members,
-    /// Fills only `versions` and `processes`.
+    /// Fills only `versions`, `processes` and `teams`.
     Versions,
+    /// Fills `passages`, and of `sheet` only the listeners and the sites of one method, at [`OPERATION_GRAIN_NS`].
+    Route,
 }
 
 /// Every list named `steps` has one item for each step. A request is a trace whose root was called from outside
@@ -87,7 +92,19 @@ pub struct Rollup {
     pub versions: Vec<VersionStep>,
     /// With versions: the processes that began to serve, or served again after a pause, and their starts in Unix seconds.
     pub processes: Vec<(Member, i64)>,
+    /// With versions: each service with a step, and a value that its label `team` had in it. Sorted.
+    pub teams: Vec<(Name, usize, Name)>,
+    pub passages: Vec<Passage>,
     pub partial: Option<Partial>,
+}
+
+/// The spans of one site, in the traces with one root.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Passage {
+    pub entry: Operation,
+    pub is_request: bool,
+    pub site: Site,
+    pub steps: Vec<crate::Spread>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -18,7 +18,8 @@ use crate::format::index::{Field, Term, Terms};
 use crate::format::rows::{Row, Selection};
 use crate::rollup::{Cells, Summands, Window};
 use crate::{
-    Bounds, Coverage, Filter, KeyQuery, Operation, Partial, Run, SearchCursor, Segment, SegmentTable, TraceSummary,
+    About, Bounds, Coverage, Filter, KeyQuery, Operation, Partial, Run, SearchCursor, Segment, SegmentTable,
+    TraceSummary,
 };
 
 /// A trace's effects are listed up to this many.
@@ -184,7 +185,7 @@ impl Task {
             Work::Search { filter, .. } | Work::Export { filter, .. } | Work::Sample { filter, .. } => {
                 !filter.through.is_empty() || filter.query.is_some()
             }
-            Work::Rollup(window) => !window.relatives.is_empty(),
+            Work::Rollup(window) => !window.relatives.is_empty() || window.query.about == About::Route,
             Work::Measure(_) => true,
             _ => false,
         }

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use reqpath_records::{Endpoint, Kind, Labels, Member, Name, Reason, SECOND_NS, Trace, Trouble};
-use reqpath_segments::{SpanRow, SpanTable};
+use reqpath_segments::{Source, SpanRow, SpanTable};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::pages::Page;
@@ -31,10 +31,11 @@ pub(crate) struct Counter<'a> {
     table: &'a SpanTable,
     tallies: Tallies,
     classes: Vec<Class>,
-    /// For each source, once it has served a request: the facts of its member, and of its version.
+    /// For each source, once it has served a request or begun a trace: the facts of its member, and of its version.
     sources: Vec<Option<(u32, Option<u32>)>>,
     addresses: FxHashMap<Name, FxHashSet<Endpoint>>,
     traces: u64,
+    has_fifth_level: bool,
     /// These three are of the present trace.
     sites: Vec<Site>,
     has_read_request: Vec<bool>,
@@ -51,8 +52,8 @@ struct Class {
 
 impl Cells {
     /// For traces that were read back.
-    pub fn counted(table: &SpanTable, counts_statuses: bool) -> Self {
-        let (mut counter, mut cells) = (Counter::new(table, counts_statuses), Cells::default());
+    pub fn counted(table: &SpanTable, has_fifth_level: bool) -> Self {
+        let (mut counter, mut cells) = (Counter::new(table, has_fifth_level), Cells::default());
         (0..table.trace_count()).for_each(|trace| counter.add(trace, &TraceSummary::in_table(table, trace)));
         for (.., page) in counter.finish() {
             cells.add_page(&page, &Scope::Everything).expect("it was just written");
@@ -79,9 +80,9 @@ impl Group {
 }
 
 impl<'a> Counter<'a> {
-    /// Nodes below level 5 cannot read a page that has statuses.
-    pub fn new(table: &'a SpanTable, counts_statuses: bool) -> Self {
-        let class = |example| Class { traits: Traits::of(&example, counts_statuses), spans: None, callees: None };
+    /// Nodes below level 5 cannot read a page that has statuses or teams.
+    pub fn new(table: &'a SpanTable, has_fifth_level: bool) -> Self {
+        let class = |example| Class { traits: Traits::of(&example, has_fifth_level), spans: None, callees: None };
         Counter {
             table,
             tallies: Tallies::with_capacity(2 * table.classes().len() + table.sources().len(), table.rows().len()),
@@ -89,6 +90,7 @@ impl<'a> Counter<'a> {
             sources: vec![None; table.sources().len()],
             addresses: FxHashMap::default(),
             traces: 0,
+            has_fifth_level,
             sites: Vec::new(),
             has_read_request: Vec::new(),
             walker: Walker::default(),
@@ -238,6 +240,8 @@ impl<'a> Counter<'a> {
     /// Counts the requests by their callers, instances and versions.
     fn add_requests(&mut self, rows: &[SpanRow], summary: &TraceSummary) {
         let (mut callees, mut members, mut versions) = (None, None, None);
+        // A job serves no request, and has a team too.
+        self.facts_of_source(&rows[0], summary);
         for row in rows {
             let traits = &self.classes[row.class as usize].traits;
             let Traits { failed, has_end, is_mark, is_blind_mark, is_failed_connection, has_process_age, .. } = *traits;
@@ -252,7 +256,7 @@ impl<'a> Counter<'a> {
             if !is_served {
                 continue;
             }
-            let (member, version) = self.facts_of_source(row);
+            let (member, version) = self.facts_of_source(row, summary);
             if is_failed_connection || !is_mark {
                 let group = Group::for_all(Detail::Members, summary);
                 let group = match is_failed_connection {
@@ -284,14 +288,18 @@ impl<'a> Counter<'a> {
     }
 
     #[inline]
-    fn facts_of_source(&mut self, row: &SpanRow) -> (u32, Option<u32>) {
-        *self.sources[row.source as usize].get_or_insert_with(|| {
-            let source = self.table.sources()[row.source as usize];
-            let (instance, labels) = (source.instance, source.labels);
-            let version = labels.and_then(|labels| labels.get(Labels::VERSION));
-            let version = version.map(|it| self.tallies.fact(Fact::Version(instance.service(), Name::new(it))));
-            (self.tallies.fact(Fact::Member(Member { instance, labels })), version)
-        })
+    fn facts_of_source(&mut self, row: &SpanRow, summary: &TraceSummary) -> (u32, Option<u32>) {
+        self.sources[row.source as usize].unwrap_or_else(|| self.add_source(row.source as usize, summary))
+    }
+
+    fn add_source(&mut self, number: usize, summary: &TraceSummary) -> (u32, Option<u32>) {
+        let Source { instance, labels, .. } = self.table.sources()[number];
+        let label = |key| Some(Name::new(labels?.get(key)?));
+        if let Some(team) = label(Labels::TEAM).filter(|_| self.has_fifth_level) {
+            self.count(Group::for_all(Detail::Versions, summary), Fact::Team(instance.service(), team));
+        }
+        let version = label(Labels::VERSION).map(|it| self.tallies.fact(Fact::Version(instance.service(), it)));
+        *self.sources[number].insert((self.tallies.fact(Fact::Member(Member { instance, labels })), version))
     }
 
     fn add_reaches(&mut self, rows: &[SpanRow], summary: &TraceSummary) {

@@ -20,7 +20,7 @@ use reqpath_records::{Kind, Member, Name, Reason, SECOND_NS, Trouble};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, OPERATION_GRAIN_NS, Operation, TraceSummary};
+use crate::{About, Bounds, OPERATION_GRAIN_NS, Operation, TraceSummary};
 use pages::KnownMembers;
 use tally::Tally;
 
@@ -102,6 +102,8 @@ enum Fact {
     Process(Member, i64),
     /// The spans that ended with this code of HTTP or gRPC, unless it is one of success. From level 5 on.
     Status(Site, u16),
+    /// A service had instances with this label `team`. Only its presence counts. From level 5 on.
+    Team(Name, Name),
 }
 
 #[derive(Clone, Default)]
@@ -169,6 +171,10 @@ impl Scope<'_> {
 
     fn wants(&self, fact: &Fact) -> bool {
         match (fact, self) {
+            (_, Scope::Window(window)) if window.query.about == About::Route => match fact {
+                Fact::Spans(site) => window.query.method.as_deref() == Some(site.method.as_str()),
+                other => matches!(other, Fact::Listens(_)),
+            },
             (Fact::Member(member), Scope::Window(window)) => member.has_all(&window.query.labels),
             (Fact::Process(member, _), Scope::Window(window)) => {
                 member.has_all(&window.query.labels) && self.wants_service(member.instance.service().as_str())

@@ -1,6 +1,7 @@
 //! A range's spans with their durations, to be added up along whatever the asker wants.
 
 use std::collections::BTreeMap;
+use std::ops::AddAssign;
 
 use reqpath_records::Name;
 
@@ -35,6 +36,12 @@ impl Spreads {
             sum.iter_mut().zip(steps).for_each(|(sum, more)| sum.0.merge(&more.0));
         }
         sums
+    }
+}
+
+impl AddAssign<&Spread> for Spread {
+    fn add_assign(&mut self, more: &Spread) {
+        self.0.merge(&more.0);
     }
 }
 

@@ -31,6 +31,8 @@ pub(super) struct Sums {
     members: FxHashMap<Member, Vec<MemberStep>>,
     versions: BTreeMap<(Name, Name, usize), u64>,
     processes: BTreeSet<(Member, i64)>,
+    teams: BTreeSet<(Name, usize, Name)>,
+    passages: FxHashMap<(Operation, bool, Site), Vec<Spread>>,
 }
 
 impl Sums {
@@ -67,6 +69,10 @@ impl Sums {
             }
             Fact::HiddenRequests | Fact::Answers(_) | Fact::Failure(..) | Fact::Reaches(_) => {}
             Fact::Spans(site) => {
+                if let Some(entry) = group.entry {
+                    let spreads = self.passages.entry((entry, is_request, site));
+                    spreads.or_insert_with(|| vec![Spread::default(); steps])[step].0.merge(tally);
+                }
                 let (all, figures) = self.site(site, step);
                 all.merge(tally);
                 if is_request {
@@ -102,6 +108,7 @@ impl Sums {
                 cells[place].requests.add_tally(group.origin, tally);
             }
             Fact::Process(member, started_s) => _ = self.processes.insert((member, started_s)),
+            Fact::Team(service, team) => _ = self.teams.insert((service, step, team)),
             Fact::KeyCheck(check) => *self.key_checks.entry(check).or_default() += tally.count,
             Fact::Version(service, version) => {
                 *self.versions.entry((service, version, step)).or_default() += tally.count
@@ -130,6 +137,7 @@ impl Sums {
 
     pub fn answer(self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
         let version = |((service, version, step), requests)| VersionStep { service, version, step, requests };
+        let passage = |((entry, is_request, site), steps)| Passage { entry, is_request, site, steps };
         let (services, calls) = self.graph();
         let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
         let [entries, loose] = [self.entries, self.loose].map(by_key);
@@ -179,6 +187,8 @@ impl Sums {
             },
             members: by_key(self.members).into_iter().flat_map(|(_, cells)| cells).collect(),
             processes: Vec::from_iter(self.processes),
+            teams: Vec::from_iter(self.teams),
+            passages: by_key(self.passages).into_iter().map(passage).collect(),
             versions: self.versions.into_iter().map(version).collect(),
             partial,
         }

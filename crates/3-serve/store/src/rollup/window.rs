@@ -41,6 +41,7 @@ impl Window {
         let (grain_ns, steps_max) = match query.about {
             About::Members => (OPERATION_GRAIN_NS, ROLLUP_MEMBER_STEPS_MAX),
             About::Traces if query.operations => (OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX),
+            About::Route => (OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX),
             About::Traces | About::Versions => (REQUEST_GRAIN_NS, ROLLUP_STEPS_MAX),
         };
         if query.from_ns < 0 || query.until_ns <= query.from_ns || query.step_ns < 0 {
@@ -119,6 +120,7 @@ impl Window {
             _ if self.digested.is_some() => self.digested.as_slice(),
             About::Traces if self.query.operations => &[Detail::Requests, Detail::Operations],
             About::Traces => &[Detail::Requests],
+            About::Route => &[Detail::Operations],
             About::Members => &[Detail::Members],
             About::Versions => &[Detail::Versions],
         }
@@ -129,8 +131,13 @@ impl Window {
         self.query.from_traces || self.query.about == About::Traces && !self.query.labels.is_empty()
     }
 
+    /// Whether the cells of spans stay apart by their traces' roots.
+    fn keeps_entries(&self) -> bool {
+        self.digested.is_some() || self.query.about == About::Route
+    }
+
     pub fn needs_entries(&self) -> bool {
-        self.digested.is_some() || self.query.entry_service.is_some() || self.query.entry_method.is_some()
+        self.keeps_entries() || self.query.entry_service.is_some() || self.query.entry_method.is_some()
     }
 
     pub fn is_one_step(&self, Bounds { min, max }: Bounds) -> bool {
@@ -141,7 +148,7 @@ impl Window {
     pub(super) fn regroup(&self, group: Group) -> Option<Group> {
         (self.start_ns().holds(group.start_ns()) && self.admits(&group)).then(|| Group {
             second: (self.query.from_ns + self.step_of(&group) as i64 * self.query.step_ns) / SECOND_NS,
-            ..if self.digested.is_some() { group } else { group.for_any_entry(!self.query.without_entries) }
+            ..if self.keeps_entries() { group } else { group.for_any_entry(!self.query.without_entries) }
         })
     }
 

@@ -100,6 +100,7 @@ fn check(rig: &Rig, engine: &Engine<Summing>) -> u64 {
             RollupQuery { operations: true, entry_service: Some("s1".into()), ..plain.clone() },
             RollupQuery { about: About::Members, service: Some("s1".into()), ..plain.clone() },
             RollupQuery { about: About::Versions, ..plain.clone() },
+            RollupQuery { about: About::Route, method: Some("GET /m1".into()), ..plain.clone() },
             plain,
         ] {
             let expected = block_on(rig.store.rollup(&query)).unwrap();

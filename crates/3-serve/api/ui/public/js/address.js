@@ -20,15 +20,19 @@ export function queryString(parameters) {
 /** These views seek `label` in their service, and take `through` for any instance of a request. */
 const BY_SERVICE = ["search", "compare", "labels"];
 
+/** These views take `against`. */
+const COMPARING = ["", "map", "service"];
+
 /** One filter with the labels of all. @param {(string | undefined)[]} filters */
 export const allLabels = (...filters) => [...new Set(filters.filter(Boolean))].join(", ");
 
 /** The address of another view, over the same period and labels. @param {string} path @param {Parameters} parameters */
 export function linkTo(path, parameters = {}) {
-  const { since, until, label, through } = currentAddress().query;
+  const { since, until, label, through, against } = currentAddress().query;
   const apart = through ? { through, label } : { through: label };
   const narrowing = BY_SERVICE.includes(path) && parameters.service ? apart : { label: allLabels(through, label) };
-  return `#/${path}${queryString({ since, until, ...narrowing, ...parameters })}`;
+  const kept = { since, until, ...narrowing, against: COMPARING.includes(path) ? against : null };
+  return `#/${path}${queryString({ ...kept, ...parameters })}`;
 }
 
 /** The address of this view with some parameters changed. @param {Parameters} changes */

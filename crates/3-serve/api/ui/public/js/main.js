@@ -11,6 +11,7 @@ import { labelsView } from "./labels/view.js";
 import { mapView } from "./map/view.js";
 import { overviewView } from "./overview/view.js";
 import { queryView } from "./query/view.js";
+import { routeView } from "./route/view.js";
 import { findById } from "./search/box.js";
 import { searchView } from "./search/view.js";
 import { serviceView } from "./service/view.js";
@@ -31,6 +32,7 @@ const SECTIONS = new Map([
   ["query", { title: "Query", view: queryView, defaultSince: "15m" }],
   ["health", { title: "Health", view: healthView, refreshes: true }],
   ["service", { title: "Services", view: serviceView, defaultSince: "5m", refreshes: true, addsUp: true }],
+  ["route", { title: "Route", view: routeView, defaultSince: "14d" }],
   ["incidents", { title: "Incidents", view: incidentsView, refreshes: true }],
   ["trace", { title: "Trace", view: traceView }],
   ["runner-up", { title: "Trace", view: runnerUpView }],

@@ -1,6 +1,7 @@
 import { linkWith } from "../address.js";
 import { h, svg } from "../dom.js";
 import { counted, percent, quantile, rate } from "../format.js";
+import { isNew } from "../widgets/against.js";
 import { toned } from "../widgets/blocks.js";
 import { failedShare, failureTone } from "../widgets/traffic.js";
 import { BOX, COLUMN_GAP, layOut } from "./layout.js";
@@ -91,10 +92,11 @@ function curve(edge, [from, ...onward], mostCalls) {
 }
 
 /** @param {import("schema").ServiceMap} map @param {string[][]} columns @param {string | undefined} focus */
-export function drawing({ services, edges }, columns, focus) {
+export function drawing({ services, edges, against }, columns, focus) {
   const layout = layOut(columns, edges);
   const mostCalls = edges.reduce((most, { traffic }) => Math.max(most, traffic.calls), 1);
   const curves = layout.routes.map(({ edge, slots }) => ({ edge, path: curve(edge, slots, mostCalls) }));
+  for (const { edge, path } of curves) path.classList.toggle("new", isNew(against, edge.caller, edge.callee ?? ""));
   /** @param {string | null} name */
   const highlight = (name) => () => {
     for (const { edge, path } of curves)
@@ -113,6 +115,7 @@ export function drawing({ services, edges }, columns, focus) {
       isOrigin(service, services[0].first_failures),
       undrawn.length,
     );
+    drawn.classList.toggle("new", isNew(against, service.name));
     for (const event of ["pointerenter", "focus"]) drawn.addEventListener(event, highlight(service.name));
     for (const event of ["pointerleave", "blur"]) drawn.addEventListener(event, highlight(null));
     return drawn;

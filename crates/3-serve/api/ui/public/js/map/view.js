@@ -2,6 +2,7 @@ import { linkTo, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, period } from "../format.js";
+import { againstCards, againstField } from "../widgets/against.js";
 import { card, chip, coverageNotice, empty, line, stack, toned } from "../widgets/blocks.js";
 import { filterForm, keyField, labelField, listOf, serviceField } from "../widgets/fields.js";
 import { didYouMean, labelNotice, nearNames } from "../widgets/suggestions.js";
@@ -21,7 +22,7 @@ const KEY =
 export async function mapView({ query }) {
   const scope = { since: query.since, until: query.until, label: listOf(query.label) };
   const [fleet, groups] = await Promise.all([
-    get("map", scope).then(withCallersFigures),
+    get("map", { ...scope, against: query.against }).then(withCallersFigures),
     query.by ? get("labels", { ...scope, label: null, through: scope.label, by: [query.by, "service"] }) : null,
   ]);
   const map = withQueues(fleet);
@@ -35,6 +36,7 @@ export async function mapView({ query }) {
     serviceField("Centre on service", "service", query),
     labelField("Requests through", query),
     keyField("Group by", query),
+    againstField(query),
   );
   if (!map.services.some(({ name }) => !focus || name === focus)) {
     const title = focus ? `No calls to or from ${focus} were seen` : "No calls were seen in this period";
@@ -50,6 +52,7 @@ export async function mapView({ query }) {
       line(finder, traces, whole),
       await labelNotice(query),
       card(null, null, empty(title, `Looked at ${period(map.period)}.`, offers || "Try a longer period.")),
+      againstCards(map.against),
     );
   }
   const columns = focus ? columnsAround(map, focus) : columnsOfFleet(map);
@@ -67,8 +70,9 @@ export async function mapView({ query }) {
       focus ? `Around ${focus}` : "Service map",
       `${hint}; ${period(map.period)}`,
       drawing(map, columns, focus),
-      h("p", { class: "legend" }, KEY),
+      h("p", { class: "legend" }, KEY, map.against?.is_stored && " What is new is blue."),
     ),
+    againstCards(map.against),
     groups && groupCards(groups, String(query.by), focus ? columns.flat() : [...named]),
     !focus &&
       !groups &&

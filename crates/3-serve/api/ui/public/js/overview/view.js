@@ -4,6 +4,7 @@ import { fixedPeriod, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { clock, count, percent, period, quantile, rate } from "../format.js";
+import { againstCards, againstField } from "../widgets/against.js";
 import { card, coverageNotice, empty, line, placeName, stack, tiles } from "../widgets/blocks.js";
 import { filterForm, labelField, listOf, operationFields } from "../widgets/fields.js";
 import { releasesIn } from "../widgets/releases.js";
@@ -15,19 +16,20 @@ import { entriesTable, failuresTable, looseTable, seriesColour, slowdownsTable }
 /** @typedef {import("schema").Overview} Overview */
 
 const CHARTED_FAILURES = 4;
+const INCOMPLETE = "Incomplete traces";
 const QUIET_MS_MIN = 15_000;
 
 /** @param {import("../address.js").Address} address */
 export async function overviewView({ query }) {
   const { since, until, entry_service, entry_method } = query;
   const label = listOf(query.label);
-  const overview = await get("overview", { since, until, entry_service, entry_method, label });
+  const overview = await get("overview", { since, until, entry_service, entry_method, label, against: query.against });
   const releases = await releasesIn({
     ...fixedPeriod(overview.chart.since_ms, overview.chart.until_ms),
     through: label,
   });
   const entry = operationFields(["Requests entering at", "with endpoint"], "entry_", query);
-  const filter = filterForm("Filter", entry, labelField("through", query));
+  const filter = filterForm("Filter", entry, labelField("through", query), againstField(query));
   const all = linkWith({ entry_service: null, entry_method: null, label: null });
   const isNarrowed = Boolean(entry_service || entry_method || query.label);
   const toolbar = line(filter, isNarrowed && h("a", { class: "button", href: all }, "All requests"));
@@ -40,6 +42,7 @@ export async function overviewView({ query }) {
       // Requests that hang, or that a dead service never got, leave no trace.
       overview.finding.place && findingBanner(overview),
       card(null, null, offers ? empty("No request enters there", null, offers) : nothingHere(overview, isNarrowed)),
+      againstCards(overview.against),
       looseCard(overview),
     );
   }
@@ -49,6 +52,7 @@ export async function overviewView({ query }) {
     toolbar,
     findingBanner(overview),
     totalTiles(overview),
+    againstCards(overview.against),
     h(
       "div",
       { class: "columns" },
@@ -106,7 +110,7 @@ function failedShare({ requests, hidden_requests }) {
 }
 
 /** @param {Overview} overview */
-function totalTiles({ totals, baseline, period: covered, stored, settled_until_ms, coverage }) {
+function totalTiles({ totals, baseline, period: covered, stored, settled_until_ms, coverage, against }) {
   // The figures end with the newest trace, which on a cluster may be long ago.
   const hasCeased =
     stored && covered.until_ms >= stored.until_ms && (settled_until_ms ?? 0) > covered.until_ms + QUIET_MS_MIN;
@@ -120,14 +124,21 @@ function totalTiles({ totals, baseline, period: covered, stored, settled_until_m
     [failed, failedShare],
     ["Median latency", ({ requests }) => quantile(requests.p50_ns)],
     ["99th percentile", ({ requests }) => quantile(requests.p99_ns)],
-    ["Incomplete traces", ({ incomplete_share }) => percent(incomplete_share)],
+    [INCOMPLETE, ({ incomplete_share }) => percent(incomplete_share)],
   ];
   const hidden = totals.hidden_requests > 0 && `${count(totals.hidden_requests)} answers unreadable`;
+  const then = against?.requests && { ...totals, requests: against.requests };
   return tiles(
     figures.map(([label, show]) => ({
       label,
       value: show(totals),
-      note: [baseline && `${show(baseline.totals)} before`, label === failed && hidden].filter(Boolean).join("; "),
+      note: [
+        baseline && `${show(baseline.totals)} before`,
+        then && label !== INCOMPLETE && `${show(then)} then`,
+        label === failed && hidden,
+      ]
+        .filter(Boolean)
+        .join("; "),
     })),
   );
 }

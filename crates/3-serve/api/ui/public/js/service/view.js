@@ -4,6 +4,7 @@ import { linkTo, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, duration, percent, period, quantile, rate } from "../format.js";
+import { againstCards, againstField } from "../widgets/against.js";
 import { card, coverageNotice, empty, line, notice, stack, tiles, toned } from "../widgets/blocks.js";
 import { filterForm, labelField, listOf, serviceField } from "../widgets/fields.js";
 import { seriesChart, sparkline } from "../widgets/series.js";
@@ -65,11 +66,13 @@ const titleOf = ({ name, detail }) => (detail ? `${name} ${detail}` : name);
 
 /** @param {import("../address.js").Address} address */
 export async function serviceView({ query }) {
-  const [service, scope] = [query.service, { since: query.since, until: query.until, label: listOf(query.label) }];
+  const { service, since, until, against } = query;
+  const scope = { since, until, against, label: listOf(query.label) };
   const finder = filterForm(
     "Show",
     serviceField("Service", "service", query),
     labelField("in requests through", query),
+    againstField(query),
   );
   if (!service) return stack(line(finder), await allServices(scope, query));
   const page = await get("services/{service}", { service, ...scope });
@@ -78,7 +81,13 @@ export async function serviceView({ query }) {
     const near = nearNames(service, await get("services")).filter((name) => name !== service);
     const offers = didYouMean(near.map((name) => [name, { service: name }])) || "Try a longer period.";
     const nothing = empty(`Nothing was seen of ${service}`, `Looked at ${period(page.period)}.`, offers);
-    return stack(coverageNotice(page.coverage), line(finder), await labelNotice(query), card(null, null, nothing));
+    return stack(
+      coverageNotice(page.coverage),
+      line(finder),
+      await labelNotice(query),
+      card(null, null, nothing),
+      againstCards(page.against),
+    );
   }
   const section = SECTIONS.find(({ key }) => key === query.chart);
   const chosen = section && page[section.key].rows.find((row) => titleOf(row) === query.row);
@@ -96,14 +105,24 @@ export async function serviceView({ query }) {
       search("Traces", {}),
       search("Failed", { failed: true }),
       search("Slowest", { order: "slowest" }),
+      query.chart === "routes" && chosen && routeLink(service, chosen, { class: "button" }, "Who needs it"),
       whole,
       shown && statusChips(shown),
     ),
     page.by_callers && notice("muted", "As its callers saw it.", "No agent reported a request that it served."),
-    shown ? [figures(shown), charts(shown, page)] : notice("muted", "It served no request.", "It only makes calls."),
+    shown
+      ? [figures(shown, chosen ? null : page.against?.requests), charts(shown, page)]
+      : notice("muted", "It served no request.", "It only makes calls."),
+    againstCards(page.against),
     h("div", { class: "columns wide" }, cards),
     page.statements.length > 0 && statementsCard(page),
   );
+}
+
+/** That page looks at all that is stored. @param {string} service @param {Row} route @param {import("../dom.js").Attributes} attributes @param {string} text */
+function routeLink(service, route, attributes, text) {
+  const href = linkTo("route", { service, method: route.name, since: null, until: null, label: null });
+  return h("a", { href, ...attributes }, text);
 }
 
 /** The figures are of single spans, and so is the search. @param {ServicePage} page @param {Parameters} spans */
@@ -126,21 +145,22 @@ async function allServices(scope, query) {
   };
   const hint = `those where most failures began, then the busiest; ${period(map.period)}`;
   const list = card(counted(rows.length, "service"), hint, table("Each service", rows, [name, ...TRAFFIC_COLUMNS], 25));
-  return [coverageNotice(map.coverage), list];
+  return [coverageNotice(map.coverage), list, ...againstCards(map.against)];
 }
 
-/** @param {Row} row */
-function figures(row) {
+/** @param {Row} row @param {import("schema").Traffic | null | undefined} then */
+function figures({ traffic }, then) {
+  /** @param {string} label @param {(traffic: import("schema").Traffic) => string} show @param {number} [all] */
+  function tile(label, show, all) {
+    const notes = [all !== undefined && `${count(all)} in all`, then && `${show(then)} then`];
+    return { label, value: show(traffic), note: notes.filter(Boolean).join("; ") };
+  }
+  const failed = tile("Seen to fail", (traffic) => percent(failedShare({ traffic })), traffic.failed);
   return tiles([
-    { label: "Requests", value: rate(row.traffic.per_second), note: `${count(row.traffic.calls)} in all` },
-    {
-      label: "Seen to fail",
-      value: percent(failedShare(row)),
-      note: `${count(row.traffic.failed)} in all`,
-      tone: failureTone(failedShare(row)),
-    },
-    { label: "Median latency", value: quantile(row.traffic.p50_ns) },
-    { label: "99th percentile", value: quantile(row.traffic.p99_ns) },
+    tile("Requests", ({ per_second }) => rate(per_second), traffic.calls),
+    { ...failed, tone: failureTone(failedShare({ traffic })) },
+    tile("Median latency", ({ p50_ns }) => quantile(p50_ns)),
+    tile("99th percentile", ({ p99_ns }) => quantile(p99_ns)),
   ]);
 }
 
@@ -181,6 +201,10 @@ function rowsCard({ key, title, hint, traces, isOfServices }, page, service) {
     const href = isOfServices ? linkTo("service", { service: row.name }) : linkToTraces(page, traces(row, service));
     return [
       h("a", { href, title: titleOf(row) }, row.name, row.detail && toned("muted", ` ${row.detail}`)),
+      key === "routes" && [
+        " ",
+        routeLink(service, row, { class: "chip muted", "aria-label": `Who needs ${row.name}` }, "callers"),
+      ],
       refusalsChip(row),
       statusChips(row),
     ];

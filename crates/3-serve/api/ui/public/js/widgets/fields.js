@@ -5,7 +5,7 @@ import { dateTime } from "../format.js";
 
 /** @typedef {import("../address.js").Address["query"]} Query */
 
-const INLINE_FIELDS_MAX = 3;
+const INLINE_FIELDS_MAX = 4;
 
 /** @param {string} label @param {string} name @param {Query} query @param {string} placeholder */
 export function textField(label, name, query, placeholder = "any") {

@@ -13,6 +13,8 @@ const RECENT = new Map([
   ["1h", "Last hour"],
   ["6h", "Last 6 hours"],
   ["24h", "Last 24 hours"],
+  ["7d", "Last 7 days"],
+  ["14d", "Last 14 days"],
 ]);
 const CHOOSE = "choose";
 const STEP_MS = 10_000;
