@@ -63,7 +63,14 @@ impl Recording {
 
     pub fn select_processes(&mut self, with: &[String], without: &[String]) {
         let has_any = |span: &Span, parts: &[String]| parts.iter().any(|it| span.instance.name().as_str().contains(it));
-        let is_wanted = |span: &Span| (with.is_empty() || has_any(span, with)) && !has_any(span, without);
+        self.retain(|span| (with.is_empty() || has_any(span, with)) && !has_any(span, without));
+    }
+
+    pub fn cut(&mut self, until_ns: i64) {
+        self.retain(|span| span.start_ns < until_ns);
+    }
+
+    fn retain(&mut self, is_wanted: impl Fn(&Span) -> bool) {
         for Host { spans, answers, .. } in &mut self.hosts {
             (*spans, *answers) =
                 spans.iter().zip(&*answers).filter(|it| is_wanted(it.0)).map(|it| (*it.0, *it.1)).unzip();

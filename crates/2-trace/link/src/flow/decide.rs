@@ -134,7 +134,7 @@ impl Flow {
         let calls = self.undecided_calls.iter().rev().map(|&id| &self.graph.nodes[id]);
         let is_placed =
             |call: &Node| call.observed.cause.is_some() || self.model.classes[call.class].audit.awaits_claims();
-        let claimed = |call: &Node| call.verdict.owners.iter().map(|it| it.1).sum::<f32>().min(1.0);
+        let claimed = |call: &Node| call.verdict.claimed();
         for call in calls.clone() {
             if call.ticket.is_undecided(window) {
                 window.note_wanted(call.ticket.slot, if is_placed(call) { 1.0 } else { claimed(call) });

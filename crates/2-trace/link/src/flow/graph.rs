@@ -107,6 +107,13 @@ pub struct Verdict {
     pub background: f32,
 }
 
+impl Verdict {
+    /// The belief that one of the likeliest requests has it.
+    pub fn claimed(&self) -> f32 {
+        self.owners.iter().map(|it| it.1).sum::<f32>().min(1.0)
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Node {
     pub ticket: Ticket,

@@ -247,7 +247,11 @@ impl Flow {
                 && self.model.classes[from.class].has_some_loose_calls()
                 && was_prompt();
             let is_slow = gap >= slow_bin && !self.waits.are_fixed(node.class) && !is_retry && !is_last_wait;
+            // A crowd's short loops can be pieced together into an endless one, which belongs to no request and would teach itself.
+            let is_in_loop = trigger != Trigger::Sent && plans[state].place.prolongs_run(node.class);
+            let is_background = plans[state].place.method == BACKGROUND;
             let weight = belief
+                * if is_in_loop && !is_background { node.verdict.claimed() } else { 1.0 }
                 * node.clarity
                 * f32::from(looseness == 0.0 || is_retry)
                 * if is_slow { SLOW_WEIGHT } else { 1.0 };

@@ -109,8 +109,8 @@ impl Place {
     }
 
     /// A long run must be cheap for any method, or the first that has learned one would take those of all the others.
-    fn is_in_run(self) -> bool {
-        self.repeats == REPEATS_MAX
+    pub fn prolongs_run(self, class: Class) -> bool {
+        self.repeats == REPEATS_MAX && class == self.class
     }
 
     fn row(self, trigger: Trigger) -> usize {
@@ -344,7 +344,7 @@ impl Plans {
         let [habit, all] = [output.class, START].map(|class| *self.habits.get(&(place.method, class)).unwrap_or(&0.0));
         // A failure is expected to be passed on or retried before one has been seen.
         let is_reaction = place.failed && (set_of(FAILED_RESPONSE) | place.group) & set_of(output.class) != 0;
-        let novel = if is_reaction || place.is_in_run() && output.class == place.class {
+        let novel = if is_reaction || place.prolongs_run(output.class) {
             0.5
         } else {
             (habit + 2.0 * output.share) / (all + 2.0) + UNHABITUAL * output.share + NEW_CLASS / output.count
