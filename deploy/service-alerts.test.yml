@@ -3,6 +3,8 @@ tests:
   - name: 5% of one service's requests fail for an hour, and 1% of another's
     interval: 1m
     input_series:
+      - { series: 'reqpath_service_labels{job="s", instance="a", service="cart", team="shop", zone="a"}', values: 1x120 }
+      - { series: 'reqpath_service_labels{job="s", instance="b", service="cart", team="shop", zone="a"}', values: 1x120 }
       - series: traces_spanmetrics_calls_total{job="s", instance="a", service="cart", span_name="GET /", span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_UNSET"}
         values: 0+950x120
       - series: traces_spanmetrics_calls_total{job="s", instance="a", service="cart", span_name="GET /", span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}
@@ -19,7 +21,7 @@ tests:
       - eval_time: 30m
         alertname: ServiceErrorBudgetBurningFast
         exp_alerts:
-          - exp_labels: { job: s, service: cart, severity: critical }
+          - exp_labels: { job: s, service: cart, severity: critical, team: shop }
             exp_annotations: { summary: "cart has spent over 2% of its error budget in an hour, and goes on" }
       - { eval_time: 70m, alertname: ServiceErrorBudgetBurningFast, exp_alerts: [] }
       - eval_time: 110m

@@ -10,6 +10,14 @@ groups:
           label_replace(vector(0.01), "service", "a-service-with-its-own-objective", "", "")
           or on (service) 0.001 * group by (service) (label_replace(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}, "service", "$1", "exported_service", "(.+)"))
 
+  - name: reqpath-teams
+    rules:
+      # The labels by which each service's alerts are routed. Add your own here, and to the two alerts' `group_left`.
+      - record: service:labels
+        expr: |
+          topk by (service) (1, group by (service, team) (label_replace(reqpath_service_labels, "service", "$1", "exported_service", "(.+)")))
+          or on (service) group by (service) (service:error_budget:ratio)
+
   - name: reqpath-services
     rules:
       - record: service:errors:ratio_rate5m
@@ -51,10 +59,11 @@ groups:
 
       - alert: ServiceErrorBudgetBurningFast
         expr: |
-          service:errors:ratio_rate1h > on (service) group_left 14.4 * service:error_budget:ratio
+          (service:errors:ratio_rate1h > on (service) group_left 14.4 * service:error_budget:ratio
           and service:errors:ratio_rate5m > on (service) group_left 14.4 * service:error_budget:ratio
           or service:lost_calls:ratio_rate1h > on (service) group_left 14.4 * service:error_budget:ratio
-          and service:lost_calls:ratio_rate5m > on (service) group_left 14.4 * service:error_budget:ratio
+          and service:lost_calls:ratio_rate5m > on (service) group_left 14.4 * service:error_budget:ratio)
+          * on (service) group_left (team) service:labels
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -62,10 +71,11 @@ groups:
 
       - alert: ServiceErrorBudgetBurningSlow
         expr: |
-          service:errors:ratio_rate6h > on (service) group_left 6 * service:error_budget:ratio
+          (service:errors:ratio_rate6h > on (service) group_left 6 * service:error_budget:ratio
           and service:errors:ratio_rate30m > on (service) group_left 6 * service:error_budget:ratio
           or service:lost_calls:ratio_rate6h > on (service) group_left 6 * service:error_budget:ratio
-          and service:lost_calls:ratio_rate30m > on (service) group_left 6 * service:error_budget:ratio
+          and service:lost_calls:ratio_rate30m > on (service) group_left 6 * service:error_budget:ratio)
+          * on (service) group_left (team) service:labels
         for: 2m
         labels: { severity: warning }
         annotations:

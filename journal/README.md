@@ -181,6 +181,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 
 - [Counters that no node owns](service-counters.md)
 - [When a verdict becomes a page](incidents.md)
+- [Rolling rules out, listing the agents, and routing by team](rollouts.md)
 - [Kubernetes, with no watch of the whole cluster on each agent](kubernetes.md)
 
 ## Simulators and checks

@@ -21,13 +21,13 @@ REQPATH, DEPLOY = sys.argv[1], Path(__file__).resolve().parents[1]
 NODES = [f"127.0.0.1:{port}" for port in range(7700, 7703)]
 URLS = ",".join(f"http://{node}" for node in NODES)
 ONSET_S = 20
-received: dict[str, list[Any]] = {"/paged": [], "/hook": [], "/refused": []}
+received: dict[str, list[Any]] = {"/paged": [], "/unrouted": [], "/hook": [], "/refused": []}
 hook_is_up = threading.Event()
 
 
 class Receiver(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
-        path = self.path if self.path == "/paged" or hook_is_up.is_set() else "/refused"
+        path = self.path if self.path != "/hook" or hook_is_up.is_set() else "/refused"
         received[path].append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
         self.send_response(503 if path == "/refused" else 200)
         self.end_headers()
@@ -63,9 +63,13 @@ def start_monitoring(stack: ExitStack) -> None:
     timing = {"scrape_interval": "1s", "evaluation_interval": "1s"}
     rules = [str(DEPLOY / "service-alerts.yml")]
     Path("prometheus.yml").write_text(json.dumps({"global": timing, "rule_files": rules, "scrape_configs": [scrape]}))
-    route = {"receiver": "pager", "group_by": ["..."], "group_wait": "0s", "group_interval": "1s"}
-    pager = {"name": "pager", "webhook_configs": [{"url": "http://127.0.0.1:9000/paged"}]}
-    Path("alertmanager.yml").write_text(json.dumps({"route": route, "receivers": [pager]}))
+    teams = [
+        {"receiver": "paged", "matchers": ['team="ledger-team"', 'severity="critical"']},
+        {"receiver": "muted", "matchers": ['team="ledger-team"', 'severity="warning"']},
+    ]
+    route = {"receiver": "unrouted", "group_by": ["..."], "group_wait": "0s", "group_interval": "1s", "routes": teams}
+    hooks = [{"name": it, "webhook_configs": [{"url": f"http://127.0.0.1:9000/{it}"}]} for it in ("paged", "unrouted")]
+    Path("alertmanager.yml").write_text(json.dumps({"route": route, "receivers": [*hooks, {"name": "muted"}]}))
     prometheus = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", "--enable-feature=exemplar-storage"]
     start(stack, "prometheus", "prometheus", *prometheus, "--web.listen-address=127.0.0.1:9090")
     alertmanager = ["--config.file=alertmanager.yml", "--storage.path=alerts", "--cluster.listen-address="]
@@ -115,6 +119,14 @@ def check_notices() -> None:
         assert [notice["status"] for notice in received[path]] == ["firing", "resolved"], received[path]
     (alert,) = received["/paged"][0]["alerts"]
     assert alert["labels"]["service"] == received["/hook"][0]["incident"]["service"] == incident["service"] == "ledger"
+    assert received["/unrouted"] == []
+    assert (incident["severity"], incident["labels"]["team"]) == ("critical", "ledger-team"), incident
+    assert alert["labels"]["example_com_cost_centre"] == "7", alert
+    assert query('reqpath_service_labels{rack=""}')["result"], "instances that differ in a label must not share it"
+    assert query('max_over_time(reqpath_incident{team="ledger-team", severity="critical"}[10m])')["result"]
+    teams = {it["metric"]["service"]: it["metric"]["team"] for it in query('service:labels{team!=""}')["result"]}
+    assert query('reqpath_service_labels{team=""}')["result"] == []
+    assert len(teams) > 1 and all(team == f"{service}-team" for service, team in teams.items()), teams
     assert alert["generatorURL"].startswith("https://traces.example.com/#/?since="), alert
 
 
@@ -131,9 +143,18 @@ def check_slow_traces() -> None:
     check_counts()
 
 
+def give_labels(spans: Path) -> None:
+    """Each service has a team, and each of its instances a rack of its own."""
+    records = list(map(json.loads, spans.read_text().splitlines()))
+    for it in records:
+        it["labels"] = {"team": f"{it['service']}-team", "example.com/cost-centre": "7", "rack": it["instance"]}
+    spans.write_text("".join(json.dumps(it) + "\n" for it in records))
+
+
 def main(stack: ExitStack) -> None:
     workload = ["sim", "shop", "--seed=3", "--seconds=80", f"--incident={ONSET_S}..35", "--prompt-agents", "--out=."]
     subprocess.run([REQPATH, *workload], check=True)
+    give_labels(Path("spans.jsonl"))
     start_monitoring(stack)
     start(stack, "cluster", REQPATH, "cluster", "up", "--dir=.")
     receivers = ["--alertmanager=http://127.0.0.1:9093", "--webhook=http://127.0.0.1:9000/hook"]

@@ -1,8 +1,13 @@
 //! `reqpath agent`: packets in, from this host or from a file; spans out, to a cluster or to a file.
 
+mod check_in;
+mod cluster_rules;
+mod signals;
+
 use std::collections::BTreeSet;
+use std::future::pending;
 use std::io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -12,14 +17,17 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use parking_lot::Mutex;
 use reqpath_agent::{Boot, HostClock, HttpTransport, Shipper, ShipperConfig, Tally, UNWRITTEN_BYTES_MAX, Urls};
 use reqpath_capture::{HashedWord, Labels, Options, Report, Rules, Totals, file};
 use reqpath_kubernetes::{Api, OwnNode};
 use reqpath_platform::LocalDisk;
 use reqpath_records::files::{self, FileError};
 use reqpath_records::{NAME_BYTES_MAX, Name, Recorder};
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+
+use self::check_in::{CaptureState, CheckingIn};
+use self::cluster_rules::ClusterRules;
 
 /// While this many full reports wait for a slow disk, packets wait in the kernel's ring, which counts what it drops.
 /// Under deep pipelines each takes up to 30 MiB.
@@ -118,21 +126,72 @@ pub fn run(args: Args) -> Result<()> {
     if args.check {
         return check(&options, &args);
     }
-    let host = options.host;
-    let (source, clock) = match args.pcap.clone() {
-        Some(path) => (file_source(path, options, args.local.clone()), None),
-        None => live_source(options, &args).map(|(source, clock)| (source, Some(clock)))?,
-    };
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    match args.pcap.clone() {
+        Some(path) => capture(&args, options.host, (file_source(path, options, args.local.clone()), None), pending())?,
+        None => capture_live(&args, options)?,
+    }
+    listing.map_or(Ok(()), |listing| listing.join().expect("listing does not panic"))
+}
+
+/// Rules change a running capture. Only their switches end it, and begin a new one.
+fn capture_live(args: &Args, mut options: Options) -> Result<()> {
+    let (sender, mut rules) = watch::channel(options.rules.clone());
+    let state = Arc::<Mutex<CaptureState>>::default();
+    if let Some(nodes) = args.to.clone() {
+        let (cluster_rules, first) = ClusterRules::open(options.rules.clone(), &args.spool_folder(options.host));
+        sender.send_replace(first);
+        let (http, rules, capture) = (args.credentials.client_for(&nodes)?, sender.clone(), state.clone());
+        // The list of hashed words ends when its last sender goes, and this thread never ends.
+        let options = Options { hashed_words: None, ..options.clone() };
+        CheckingIn { options, http, nodes, cluster_rules, rules, capture }.start()?;
+    }
+    let no_probes = args.no_probes;
+    let switches = move |rules: &Rules| rules.captures().then(|| rules.probes() && !no_probes);
+    loop {
+        options.rules = rules.borrow_and_update().clone();
+        let (before, mut watched) = (switches(&options.rules), rules.clone());
+        let switched = async move { drop(watched.wait_for(|rules| switches(rules) != before).await) };
+        if before.is_some() {
+            let (source, clocks) = live_source(options.clone(), args, rules.clone(), state.clone())?;
+            capture(args, options.host, (source, Some(clocks)), switched)?;
+            state.lock().probes = None;
+        } else {
+            eprintln!("reqpath: the rules turn the capture off");
+            runtime()?.block_on(either(signals::terminated(), switched));
+        }
+        if signals::is_terminated() {
+            return Ok(());
+        }
+    }
+}
+
+/// The spool is free again when it returns, since the shipper's tasks end with their runtime.
+fn capture(
+    args: &Args,
+    host: Name,
+    (source, clocks): (Source, Option<Clocks>),
+    until: impl Future<Output = ()> + Send + 'static,
+) -> Result<()> {
+    runtime()?.block_on(async {
         match (&args.out, args.to.clone()) {
-            (Some(path), _) => write(&mut Reports::start(source, None)?, path, args.pcap.as_deref()).await,
+            (Some(path), _) => write(&mut Reports::start(source, None, until)?, path, args.pcap.as_deref()).await,
             (None, urls) => {
-                let shipper = start_shipper(&args, host, urls.expect("clap asks for a destination"), clock).await?;
-                ship(&mut Reports::start(source, shipper.tally())?, &shipper, args.pcap.is_none()).await
+                let shipper = start_shipper(args, host, urls.expect("clap asks for a destination"), clocks).await?;
+                ship(&mut Reports::start(source, shipper.tally(), until)?, &shipper, args.pcap.is_none()).await
             }
         }
-    })?;
-    listing.map_or(Ok(()), |listing| listing.join().expect("listing does not panic"))
+    })
+}
+
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}
+
+async fn either(one: impl Future<Output = ()>, other: impl Future<Output = ()>) {
+    tokio::select! {
+        () = one => {}
+        () = other => {}
+    }
 }
 
 /// The words may be values, so only the file's owner may read it. The thread ends when the capture does.
@@ -151,13 +210,18 @@ fn list_hashed_words(path: &Path) -> Result<(std::sync::mpsc::Sender<HashedWord>
 
 /// On a thread of its own, so that the first list is under way while the capture opens.
 fn follow_kubernetes(name: String) -> Result<OwnNode> {
-    let (node, runtime) = (OwnNode::default(), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let (node, runtime) = (OwnNode::default(), runtime()?);
     let following = node.clone().follow(Api::in_pod().context("--kubernetes-node")?, name);
     std::thread::Builder::new().name("kubernetes".into()).spawn(move || runtime.block_on(following))?;
     Ok(node)
 }
 
 impl Args {
+    fn spool_folder(&self, host: Name) -> PathBuf {
+        let default = || Path::new("reqpath-data").join(format!("agent-{host}").replace('/', "-"));
+        self.spool.clone().unwrap_or_else(default)
+    }
+
     fn host_name(&self) -> Result<Name> {
         let machine = || gethostname::gethostname().to_string_lossy().into_owned();
         let name = match (&self.host, &self.pcap, &self.netns) {
@@ -209,7 +273,12 @@ fn check(_: &Options, _: &Args) -> Result<()> {
 }
 
 #[cfg(target_os = "linux")]
-fn live_source(options: Options, args: &Args) -> Result<(Source, Clocks)> {
+fn live_source(
+    options: Options,
+    args: &Args,
+    mut rules: watch::Receiver<Rules>,
+    state: Arc<Mutex<CaptureState>>,
+) -> Result<(Source, Clocks)> {
     use reqpath_capture::live::{Capture, SteadyClock, Tap};
     // Under a flood, reports of tens of megabytes come and go many times a second. Kept for the usual second, their
     // memory would take the agent past its limit.
@@ -225,48 +294,57 @@ fn live_source(options: Options, args: &Args) -> Result<(Source, Clocks)> {
         }
         eprintln!("reqpath: capturing as host {}", options.host);
         let tell = |spans| tally.into_iter().for_each(|tally| tally.add(spans));
-        capture.run([&flags.stop, &flags.may_be_a_copy], tell, || flags.awaits_report.load(Ordering::Relaxed), sink)
+        state.lock().probes = Some(capture.probes());
+        let new_rules = || {
+            let has_changed = rules.has_changed().unwrap_or(false);
+            has_changed.then(|| Options { rules: rules.borrow_and_update().clone(), ..options.clone() })
+        };
+        let sink = |report: Report| {
+            let counts = report.unnamed_routes.iter();
+            counts.for_each(|&(route, count)| *state.lock().unnamed_routes.entry(route).or_default() += count);
+            sink(report)
+        };
+        let is_sink_ready = || flags.awaits_report.load(Ordering::Relaxed);
+        capture.run([&flags.stop, &flags.may_be_a_copy], tell, is_sink_ready, new_rules, sink)
     });
     let id = SteadyClock::boot_id().unwrap_or_else(|| Boot::unique().id);
     Ok((source, (Arc::new(move || clock.now_ns()), Boot { id, uptime_ns: Arc::new(SteadyClock::uptime_ns) })))
 }
 
 #[cfg(not(target_os = "linux"))]
-fn live_source(_: Options, _: &Args) -> Result<(Source, Clocks)> {
+fn live_source(
+    _: Options,
+    _: &Args,
+    _: watch::Receiver<Rules>,
+    _: Arc<Mutex<CaptureState>>,
+) -> Result<(Source, Clocks)> {
     bail!("live capture needs Linux; record with tcpdump and pass --pcap")
 }
 
-/// A running source. A signal tells it to stop.
+/// A running source. A signal or a switch of the rules tells it to stop.
 struct Reports {
     received: mpsc::Receiver<Result<Report>>,
-    signalled: tokio::sync::watch::Receiver<()>,
+    signalled: watch::Receiver<()>,
     flags: Arc<Flags>,
     ended: bool,
     totals: Totals,
 }
 
 impl Reports {
-    fn start(source: Source, tally: Option<Arc<Tally>>) -> Result<Self> {
-        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let (mut hangup, has_terminal) = (signal(SignalKind::hangup())?, std::io::stderr().is_terminal());
+    fn start(
+        source: Source,
+        tally: Option<Arc<Tally>>,
+        until: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<Self> {
         let (sender, received) = mpsc::channel(WAITING_REPORTS_MAX);
-        let (tell, signalled) = tokio::sync::watch::channel(());
+        let (tell, signalled) = watch::channel(());
         let flags = Arc::new(Flags::default());
         let (of_signals, of_source) = (flags.clone(), flags.clone());
+        let stopped = either(signals::terminated(), until);
         tokio::spawn(async move {
-            loop {
-                tokio::select! {
-                    _ = interrupt.recv() => {}
-                    _ = terminate.recv() => {}
-                    // To a service, SIGHUP is a request to reload, and must not end the capture.
-                    _ = hangup.recv() => if !has_terminal {
-                        tracing::warn!("SIGHUP is ignored: the agent reads its files only when it starts");
-                        continue;
-                    }
-                }
-                of_signals.stop.store(true, Ordering::Relaxed);
-                tell.send_replace(());
-            }
+            stopped.await;
+            of_signals.stop.store(true, Ordering::Relaxed);
+            tell.send_replace(());
         });
         let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new().name("capture".into()).spawn(move || {
@@ -320,8 +398,7 @@ async fn start_shipper(args: &Args, host: Name, urls: Urls, live_clocks: Option<
     let mut config =
         ShipperConfig { spool_bytes_max: u64::from(args.spool_mib) << 20, ..ShipperConfig::new(host, urls) };
     if let Some(clocks) = live_clocks {
-        let default = || Path::new("reqpath-data").join(format!("agent-{host}").replace('/', "-"));
-        let folder = args.spool.clone().unwrap_or_else(default);
+        let folder = args.spool_folder(host);
         match LocalDisk::open(folder.clone()).and_then(|disk| Ok((disk, Tally::open(&folder)?))) {
             Ok((disk, tally)) => {
                 config.disk = Some(Arc::new(disk));

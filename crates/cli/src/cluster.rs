@@ -9,7 +9,7 @@ use futures::future::join_all;
 use ipnet::IpNet;
 use reqpath_blobs::Archive;
 use reqpath_catalog::{Budget, LEVEL, RaiseError, Receiver, RetentionOrder};
-use reqpath_node::operator::{self, Order, Outcome};
+use reqpath_node::operator::{Order, Outcome};
 use reqpath_platform::NodeId;
 use reqwest::StatusCode;
 
@@ -153,6 +153,9 @@ enum Action {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Roll rules out to the agents, with no restart
+    #[command(subcommand)]
+    Rules(crate::cluster_rules::Action),
     /// Give each span a link to its logs
     LinkLogs {
         /// In it, {service}, {host}, {instance}, {pod}, {namespace}, {label.KEY}, {trace_id}, {from}, {until}, {from_ms} and
@@ -250,6 +253,7 @@ pub async fn run(args: Args) -> Result<()> {
                 },
             )
         }
+        Action::Rules(action) => return crate::cluster_rules::run(action).await,
         Action::Drain(on) => (on.remote, Order::Drain { node: NodeId(on.node) }),
         Action::Resume(on) => (on.remote, Order::Resume { node: NodeId(on.node) }),
         Action::Remove { on, force } => (on.remote, Order::Remove { node: NodeId(on.node), force }),
@@ -355,7 +359,7 @@ enum Failure {
 
 async fn post(http: &reqwest::Client, url: &str, order: &Order) -> Result<Outcome, Failure> {
     let silent = |cause| Failure::Unavailable(format!("{url}: {}", anyhow::Error::from(cause).root_cause()));
-    let request = http.post(format!("{url}{}", operator::PATH)).json(order).timeout(ORDER_LIMIT);
+    let request = http.post(format!("{url}{}", order.path())).json(order).timeout(ORDER_LIMIT);
     let answer = request.send().await.map_err(silent)?;
     let status = answer.status();
     if status.is_success() {
@@ -370,7 +374,7 @@ async fn post(http: &reqwest::Client, url: &str, order: &Order) -> Result<Outcom
 }
 
 /// Asks each node in turn until one can answer, for long enough to outlast an election, or for `patience`.
-async fn give(remote: &Remote, order: &Order, patience: Duration) -> Result<Outcome> {
+pub async fn give(remote: &Remote, order: &Order, patience: Duration) -> Result<Outcome> {
     let (http, mut causes, urls) = (remote.http()?, Vec::new(), remote.from.as_slice());
     let first = remote.client()?.first_ready(0..urls.len()).await.unwrap_or(0);
     let began = std::time::Instant::now();

@@ -5,10 +5,12 @@ mod program;
 
 mod against;
 mod agent;
+mod agents;
 mod allocator;
 mod backup;
 mod bench;
 mod cluster;
+mod cluster_rules;
 mod compare;
 mod completions;
 mod credentials;
@@ -22,6 +24,7 @@ mod labels;
 mod local_cluster;
 mod map;
 mod node;
+mod openapi;
 mod query;
 mod reconstruct;
 mod remote;
@@ -63,6 +66,8 @@ enum Command {
     Node(node::Args),
     /// Show nodes, agents, lag and the ledger
     Status(status::Args),
+    /// List the agents' versions, kernels, rules, probes and costs, and the routes that are still unnamed
+    Agents(agents::Args),
     /// Write the configuration files and credentials for a cluster on several machines
     Init(init::Args),
     /// Estimate the cluster that a fleet needs, from a recording of one host
@@ -114,6 +119,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Cluster(args) => cluster::run(args),
         Command::Node(args) => node::run(args),
         Command::Status(args) => status::run(args),
+        Command::Agents(args) => agents::run(args),
         Command::Init(args) => init::run(args),
         Command::RotateCredentials(args) => rotate_credentials::run(args),
         Command::Agent(args) => agent::run(args),

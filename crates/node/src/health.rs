@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use reqpath_access::REFUSED_REQUESTS;
 use reqpath_api::{Health, Measure, MeasureKind, Problem, SdkSpans, StatusSummary};
 use reqpath_assemble::ClockReport;
@@ -21,6 +21,7 @@ use reqpath_query::ClusterTraces;
 use reqpath_receiver::Receiver;
 use reqpath_records::status::{Ledger, Status};
 use reqpath_records::{Instance, Name, SECOND_NS, ServedByService, Stuck, WorkerIds};
+use reqpath_rollout::{Agent, Inventory};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -31,6 +32,7 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 const SUMMARY_SHARED_FOR: Duration = Duration::from_millis(900);
 /// It leaves a node the time to gather its own before the last one counts as unknown.
 const LEADER_LIMIT: Duration = Duration::from_secs(2);
+const CHECK_INS_LIMIT: Duration = Duration::from_secs(2);
 const WHOLE_WAIT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -41,9 +43,10 @@ enum Question {
     Clocks,
     /// As of at least this position in the ingest log.
     Accounts(u64),
-    /// These two are asked from level 5 on, and the first only of the leader.
+    /// The rest are asked from level 5 on, and the first only of the leader.
     Summary,
     Overdue,
+    CheckIns,
 }
 
 /// An encoded summary of the status, or why there is none.
@@ -60,6 +63,7 @@ impl Handler for Reporter {
             Question::Clocks => encode(self.0.clock_reports().await),
             Question::Accounts(position) => encode(self.0.accounts(position).await),
             Question::Summary => encode(self.1.upgrade().ok_or("the node is stopping")?.shared_summary().await),
+            Question::CheckIns => encode(self.1.upgrade().ok_or("the node is stopping")?.own_check_ins().await?),
             Question::Overdue => {
                 let Reports { host_partitions, items } = self.0.instance_reports();
                 encode(Reports {
@@ -83,12 +87,20 @@ pub(crate) struct NodeHealth {
     pub traces: Arc<ClusterTraces>,
     pub ingest: Arc<Ingest>,
     pub pipeline: Arc<Pipelines>,
+    pub inventory: Arc<parking_lot::Mutex<Inventory>>,
     pub last_summary: Mutex<Option<(Instant, Gathered)>>,
 }
 
 impl NodeHealth {
     fn has_fifth_level(&self) -> bool {
         self.catalog.read(|state| state.settings.has_fifth_level())
+    }
+
+    /// The barrier keeps an agent from passing for current by the rules from before an order.
+    async fn own_check_ins(&self) -> Result<Vec<Agent>, String> {
+        self.catalog.barrier().await.map_err(|cause| cause.to_string())?;
+        let rules = self.catalog.read(|state| state.settings.rules.clone());
+        Ok(self.inventory.lock().agents(&rules))
     }
 
     /// With its age. All nodes share the leader's, or else each would ask every other for its accounts each second.
@@ -118,7 +130,7 @@ impl NodeHealth {
         }
     }
 
-    /// Asks the owners of these groups until they answer for all. A hand-over leaves some unanswered for a moment.
+    /// Asks the owners of these host partitions until they answer for all. A hand-over leaves some unanswered for a moment.
     async fn ask<T: DeserializeOwned>(
         &self,
         groups: BTreeSet<HostPartition>,
@@ -177,6 +189,18 @@ impl Health for NodeHealth {
         let mut seen = HashSet::new();
         instances.retain(|&(instance, _)| seen.insert(instance));
         Ok(instances)
+    }
+
+    /// A node that does not answer is left out, since its agents turn to another within seconds.
+    async fn check_ins(&self) -> Result<Vec<Agent>, String> {
+        if !self.has_fifth_level() {
+            return Err("agents are listed once `reqpath cluster finish-upgrade` has been run".into());
+        }
+        let peers = Registry::peers(&self.catalog);
+        let ask = |address| {
+            self.network.ask::<_, Vec<Agent>>(address, Service::Reports, &Question::CheckIns, CHECK_INS_LIMIT)
+        };
+        Ok(join_all(peers.iter().map(|peer| ask(&peer.address))).await.into_iter().flatten().flatten().collect())
     }
 
     async fn instances(&self) -> Result<Vec<InstanceReport>, String> {

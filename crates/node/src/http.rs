@@ -4,14 +4,15 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail};
-use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{Json, Router};
 use bytes::Bytes;
 use futures::FutureExt;
+use parking_lot::Mutex;
 use reqpath_access::{KeySource, Keys, MachineKeys, READY_PATH, Server, otlp};
 use reqpath_api::{HashKeys, Problem};
 use reqpath_catalog::Catalog;
@@ -19,6 +20,7 @@ use reqpath_ingest::{Ingest, IngestError};
 use reqpath_kubernetes::Api;
 use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
 use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
+use reqpath_rollout::{Answer, CHECK_IN_PATH, CheckIn, Inventory};
 use tower::ServiceExt;
 
 use crate::backup::Transfers;
@@ -93,12 +95,14 @@ async fn work(
     let mut routes =
         reqpath_api::router_with(node.traces.clone(), Some(node.health.clone()), reqpath_alerting::routes());
     if config.witness {
-        for path in [Shipment::PATH, otlp::HTTP_PATH, otlp::GRPC_PATH] {
+        for path in [Shipment::PATH, CHECK_IN_PATH, otlp::HTTP_PATH, otlp::GRPC_PATH] {
             routes = routes.route(path, post(async || unavailable("this node is a witness, and takes no spans")));
         }
     } else {
         let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
-        routes = routes.route(Shipment::PATH, ingest).merge(node.receiver.clone().routes());
+        let check_in = post(check_in).with_state((node.catalog.clone(), node.inventory.clone()));
+        routes =
+            routes.route(Shipment::PATH, ingest).route(CHECK_IN_PATH, check_in).merge(node.receiver.clone().routes());
         let alerting = reqpath_alerting::oversee(node.traces.clone(), node.health.clone(), front.keys.clone());
         tasks.spawn(alerting.map(|never| match never {}));
     }
@@ -151,6 +155,20 @@ async fn ingest(
         Err(error @ IngestError::Unreadable(_)) => Err((StatusCode::BAD_REQUEST, error.to_string())),
         Err(error) => Err(unavailable(error)),
     }
+}
+
+/// A node that is cut off or catching up would send an agent back to earlier rules.
+async fn check_in(
+    State((catalog, inventory)): State<(Catalog, Arc<Mutex<Inventory>>)>,
+    Json(check_in): Json<CheckIn>,
+) -> Result<Json<Answer>, (StatusCode, String)> {
+    catalog.readiness().and(catalog.staleness().map_or(Ok(()), Err)).map_err(unavailable)?;
+    let answer = || catalog.read(|state| inventory.lock().answer(check_in.clone(), &state.settings.rules));
+    if answer().rules.is_none() {
+        return Ok(Json(Answer::default()));
+    }
+    catalog.barrier().await.map_err(unavailable)?;
+    Ok(Json(answer()))
 }
 
 pub(crate) fn unavailable(cause: impl ToString) -> (StatusCode, String) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use reqpath_api::Health;
 use reqpath_blobs::Blobs;
 use reqpath_catalog::{Catalog, Command, HEARTBEAT_INTERVAL, LEVEL, Profile, SettingsCommand, Store};
@@ -11,6 +12,7 @@ use reqpath_ingest::Ingest;
 use reqpath_pipeline::Pipelines;
 use reqpath_platform::{Class, Platform, Service, owned};
 use reqpath_receiver::Receiver;
+use reqpath_rollout::Inventory;
 use reqpath_store::{Codec, Traces};
 use tokio::task::JoinSet;
 
@@ -25,6 +27,7 @@ pub struct Node {
     pub traces: Arc<dyn Traces>,
     pub health: Arc<dyn Health>,
     pub pipeline: Arc<Pipelines>,
+    pub(crate) inventory: Arc<Mutex<Inventory>>,
     blobs: Blobs,
 }
 
@@ -93,6 +96,7 @@ impl Node {
         let traces = reqpath_query::start(platform.clone(), blobs.clone(), catalog.clone(), upkeep);
         let receiver = Receiver::start(platform.clone(), &blobs, catalog.clone(), &mut tasks);
 
+        let inventory = Arc::<Mutex<Inventory>>::default();
         let health = Arc::new(NodeHealth {
             catalog: catalog.clone(),
             network: platform.network,
@@ -101,10 +105,11 @@ impl Node {
             ingest: ingest.clone(),
             receiver: receiver.clone(),
             pipeline: pipeline.clone(),
+            inventory: inventory.clone(),
             last_summary: Default::default(),
         });
         health.network.serve(Service::Reports, Arc::new(Reporter(pipeline.clone(), Arc::downgrade(&health))));
-        Ok((Node { catalog, ingest, receiver, traces, health, pipeline, blobs }, tasks))
+        Ok((Node { catalog, ingest, receiver, traces, health, pipeline, inventory, blobs }, tasks))
     }
 
     /// Says why the node cannot serve.
@@ -128,7 +133,7 @@ impl Node {
     }
 }
 
-/// A witness must be known as one before it serves, or it would be given copies and a worker.
+/// A witness must be known as one before it serves, or it would be given copies and a lease.
 async fn await_admission(catalog: &Catalog, config: &Config, profile: &mut Profile) -> Result<()> {
     if !config.witness {
         catalog.agree_on_store(profile, config.blobs.s3.as_ref()).await;

@@ -17,6 +17,7 @@ use reqpath_consensus::{NotFounded, NotOverridden};
 use reqpath_platform::NodeId;
 use reqpath_records::MILLISECOND_NS;
 use reqpath_records::Name;
+use reqpath_rollout::{RULES_ORDER_PATH, RulesOrder};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -86,6 +87,16 @@ pub enum Order {
     CloseIncident {
         id: i64,
     },
+    /// Changes the rules that agents are sent. Only they and the command line can read a rules file.
+    Rules {
+        rules: RulesOrder,
+    },
+}
+
+impl Order {
+    pub fn path(&self) -> &'static str {
+        if matches!(self, Order::Rules { .. }) { RULES_ORDER_PATH } else { PATH }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,7 +128,7 @@ pub(crate) fn routes(catalog: Catalog, keys: KeySource) -> Router {
     let handle = async |State((catalog, keys)): State<(Catalog, KeySource)>, Json(order)| {
         obey_with(&keys, &catalog, order).await.map(Json)
     };
-    Router::new().route(PATH, post(handle)).with_state((catalog, keys))
+    Router::new().route(PATH, post(handle)).route(RULES_ORDER_PATH, post(handle)).with_state((catalog, keys))
 }
 
 /// Encrypts receivers' addresses.
@@ -210,6 +221,11 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
         Order::Unmonitored { add, remove } => declare_unmonitored(catalog, add, remove).await,
         Order::Notify { receivers, link } => notify(catalog, receivers, link, None).await,
         Order::LinkLogs { template } => link_logs(catalog, template).await,
+        Order::Rules { rules } => {
+            require_fifth_level(catalog).await?;
+            catalog.read(|state| state.settings.rules.check(&rules)).map_err(|cause| (StatusCode::CONFLICT, cause))?;
+            commit(catalog, Command::Settings(SettingsCommand::Rules(rules))).await
+        }
         Order::CloseIncident { id } => close_incident(catalog, id).await,
         Order::AbandonMissing => {
             catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(not_overridden)
@@ -248,11 +264,16 @@ async fn link_logs(catalog: &Catalog, template: Option<String>) -> Result<Outcom
         let rule = format!("the link must begin with http:// or https://, and have up to {LOGS_LINK_BYTES_MAX} bytes");
         return Err((StatusCode::BAD_REQUEST, rule));
     }
-    catalog.barrier().await.map_err(unavailable)?;
-    if !catalog.has_fifth_level() {
-        return Err((StatusCode::CONFLICT, "run `reqpath cluster finish-upgrade` first".into()));
-    }
+    require_fifth_level(catalog).await?;
     commit(catalog, Command::Settings(SettingsCommand::LinkLogs(template))).await
+}
+
+async fn require_fifth_level(catalog: &Catalog) -> Result<(), Refusal> {
+    catalog.barrier().await.map_err(unavailable)?;
+    match catalog.has_fifth_level() {
+        true => Ok(()),
+        false => Err((StatusCode::CONFLICT, "run `reqpath cluster finish-upgrade` first".into())),
+    }
 }
 
 async fn notify(

@@ -139,6 +139,7 @@ impl Cutter {
         let coverage = Some(Coverage::since(began_ns, from_ns, self.losses.clone()));
         self.losses.retain(|loss| loss.until_ns > watermark_ns);
         Report {
+            unnamed_routes: Vec::new(),
             batch: Batch { spans, open, lossy, last, coverage, ..Batch::empty(self.host, watermark_ns) },
             unseen: std::mem::take(&mut self.unseen),
             gap: None,

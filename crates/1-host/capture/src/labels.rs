@@ -10,7 +10,7 @@ const TEXT_BYTES_MAX: usize = 128;
 pub const LABELS_MAX: usize = 16;
 
 /// Labels that an operator has written.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(try_from = "BTreeMap<String, String>")]
 pub struct Labels(pub(crate) BTreeMap<Name, Name>);
 
@@ -36,6 +36,15 @@ impl TryFrom<BTreeMap<String, String>> for Labels {
 }
 
 impl Labels {
+    /// Adds those whose keys it lacks, as far as there is room.
+    pub(crate) fn fill_from(&mut self, others: Labels) {
+        for (key, value) in others.0 {
+            if self.0.len() < LABELS_MAX {
+                self.0.entry(key).or_insert(value);
+            }
+        }
+    }
+
     /// From `KEY=VALUE`s.
     pub fn parse(pairs: &[String]) -> Result<Self, String> {
         let split = |pair: &String| match pair.split_once('=') {

@@ -78,6 +78,14 @@ impl Options {
         }
     }
 
+    /// Those of the host itself, and of none of its processes.
+    pub fn host_labels(&self) -> BTreeMap<String, String> {
+        let zone =
+            self.kubernetes.as_ref().and_then(reqpath_kubernetes::OwnNode::zone).map(|zone| ("zone".into(), zone));
+        let given = self.rules.labels.0.iter().chain(&self.labels.0);
+        zone.into_iter().chain(given.map(|(key, value)| (key.to_string(), value.to_string()))).collect()
+    }
+
     fn word_rules(&self) -> WordRules {
         WordRules { key: self.hash_key, revealed: self.rules.words().collect(), listener: self.hashed_words.clone() }
     }
@@ -95,6 +103,8 @@ pub struct Report {
     pub gap: Option<CaptureGap>,
     /// A hole in a connection shows only with its next packet, so the batch's loss may go back to this time.
     pub missed_since_ns: Option<i64>,
+    /// From a live capture: the requests of each route that hides a word.
+    pub unnamed_routes: Vec<(Name, u64)>,
 }
 
 /// The sum of some reports, which prints as one line.

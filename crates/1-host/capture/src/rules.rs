@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::path::Path;
 
 use reqpath_records::files::{self, FileError};
@@ -14,6 +15,11 @@ use crate::Labels;
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
+    /// `false` turns these off for the whole host. Nothing turns on what another file has turned off.
+    capture: Option<bool>,
+    probes: Option<bool>,
+    /// With `false` in a host's own file, the cluster's rules can only turn things off.
+    cluster_may_reveal: Option<toml::Spanned<bool>>,
     #[serde(default)]
     routes: Vec<Route>,
     /// Words of names that are no values.
@@ -21,7 +27,6 @@ pub struct Rules {
     words: Vec<Word>,
     /// For all of the host's processes.
     #[serde(default)]
-    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
     pub(crate) labels: Labels,
     #[serde(default)]
     ids: OwnIds,
@@ -112,7 +117,7 @@ impl TryFrom<Route> for IdRoute {
 }
 
 /// It applies if all of its conditions hold.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ServiceRule {
     name: Name,
@@ -134,20 +139,78 @@ pub(crate) struct Subject<'a> {
     pub cgroup: &'a str,
 }
 
+fn error_at(text: &str, path: &Path, span: Option<Range<usize>>, cause: &str) -> FileError {
+    let line = span.map(|span| text.bytes().take(span.start).filter(|byte| *byte == b'\n').count() as u64 + 1);
+    FileError::new(path, line, cause)
+}
+
 impl Rules {
     pub fn read(path: &Path) -> Result<Rules, FileError> {
+        Rules::parse(&Rules::text_of(path)?, path)
+    }
+
+    pub fn text_of(path: &Path) -> Result<String, FileError> {
         let mut text = String::new();
         files::open(path)?.read_to_string(&mut text).map_err(|cause| FileError::new(path, None, cause))?;
-        let line_at = |offset: usize| text.bytes().take(offset).filter(|byte| *byte == b'\n').count() as u64 + 1;
-        let rules: Rules = toml::from_str(&text)
-            .map_err(|cause| FileError::new(path, cause.span().map(|span| line_at(span.start)), cause.message()))?;
-        match rules.services.iter().find(|rule| !rule.get_ref().is_complete()) {
-            Some(rule) => {
-                let cause = "a service needs a name and at least one of address, port, command and cgroup";
-                Err(FileError::new(path, Some(line_at(rule.span().start)), cause))
+        Ok(text)
+    }
+
+    /// `path` only names the text in messages.
+    pub fn of_cluster(text: &str, path: &Path) -> Result<Rules, FileError> {
+        let rules = Rules::parse(text, path)?;
+        match &rules.cluster_may_reveal {
+            Some(key) => {
+                Err(error_at(text, path, Some(key.span()), "only a host's own file may have `cluster_may_reveal`"))
             }
             None => Ok(rules),
         }
+    }
+
+    fn parse(text: &str, path: &Path) -> Result<Rules, FileError> {
+        let rules: Rules = toml::from_str(text).map_err(|cause| error_at(text, path, cause.span(), cause.message()))?;
+        match rules.services.iter().find(|rule| !rule.get_ref().is_complete()) {
+            Some(rule) => {
+                let cause = "a service needs a name and at least one of address, port, command and cgroup";
+                Err(error_at(text, path, Some(rule.span()), cause))
+            }
+            None => Ok(rules),
+        }
+    }
+
+    /// Adds rules of the cluster, which give way to these.
+    pub fn then(mut self, mut more: Rules) -> Rules {
+        self.capture = Some(self.captures() && more.captures());
+        self.probes = Some(self.probes() && more.probes());
+        if !self.lets_cluster_reveal() {
+            // Even a service's name can reveal: whether a rule's `command` is part of a command line.
+            more.services.retain(|rule| !rule.get_ref().has_condition());
+            more = Rules { services: more.services, ..Rules::default() };
+        }
+        self.routes.extend(more.routes);
+        self.words.extend(more.words);
+        self.ids.routes.extend(more.ids.routes);
+        self.ids.parameters.extend(more.ids.parameters);
+        self.ids.headers.extend(more.ids.headers);
+        self.services.extend(more.services);
+        self.labels.fill_from(more.labels);
+        self
+    }
+
+    pub fn captures(&self) -> bool {
+        self.capture != Some(false)
+    }
+
+    pub fn probes(&self) -> bool {
+        self.probes != Some(false)
+    }
+
+    pub fn lets_cluster_reveal(&self) -> bool {
+        self.cluster_may_reveal.as_ref().is_none_or(|key| *key.get_ref())
+    }
+
+    #[cfg(target_os = "linux")]
+    pub(crate) fn name_services_alike(&self, other: &Rules) -> bool {
+        self.services.iter().map(toml::Spanned::get_ref).eq(other.services.iter().map(toml::Spanned::get_ref))
     }
 
     pub(crate) fn ids(&self) -> IdRules {
@@ -172,10 +235,10 @@ impl Rules {
         self.services.iter().any(|rule| rule.get_ref().port.is_some())
     }
 
-    /// Whether a rule turns the probes off for this service.
+    /// Those whose probes a rule turns off.
     #[cfg(target_os = "linux")]
-    pub(crate) fn mutes(&self, service: Name) -> bool {
-        self.services.iter().map(toml::Spanned::get_ref).any(|rule| rule.name == service && rule.probes == Some(false))
+    pub(crate) fn muted_services(&self) -> impl Iterator<Item = Name> {
+        self.services.iter().map(toml::Spanned::get_ref).filter(|rule| rule.probes == Some(false)).map(|rule| rule.name)
     }
 
     /// Those of the first rule that applies.
@@ -210,5 +273,50 @@ impl ServiceRule {
             && self.port.is_none_or(|port| subject.listening_ports.contains(&port))
             && self.command.as_ref().is_none_or(|text| subject.command.contains(text))
             && self.cgroup.as_ref().is_none_or(|text| subject.cgroup.contains(text))
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    const OF_CLUSTER: &str = r#"
+        probes = false
+        routes = ["/users/alice"]
+        words = ["initech"]
+        labels = { zone = "b", rack = "7" }
+        ids = { headers = ["authorization"] }
+        service = [{ name = "guessed", command = "hunter2" }, { name = "vault", probes = false }]
+    "#;
+
+    fn merged(own: &str) -> Rules {
+        let path = Path::new("rules");
+        Rules::parse(own, path).unwrap().then(Rules::of_cluster(OF_CLUSTER, path).unwrap())
+    }
+
+    fn name(rules: &Rules) -> Option<&'static str> {
+        rules.service(&Subject { command: "app hunter2", ..Subject::default() }).map(|name| name.as_str())
+    }
+
+    #[test]
+    fn the_clusters_rules_add_to_a_hosts_own_and_give_way_to_them() {
+        let rules = merged("probes = true\nlabels = { zone = 'a' }\nservice = [{ name = 'own', command = 'app' }]");
+        assert_eq!((name(&rules), rules.probes(), rules.captures()), (Some("own"), false, true));
+        assert_eq!(format!("{:?}", rules.labels.0), r#"{"rack": "7", "zone": "a"}"#);
+        assert_eq!([rules.routes().len(), rules.words().count(), rules.ids().headers.len()], [1; 3]);
+        assert_eq!(name(&merged("")), Some("guessed"));
+    }
+
+    #[test]
+    fn a_host_can_leave_the_cluster_only_the_switches_that_turn_things_off() {
+        let rules = merged("cluster_may_reveal = false");
+        assert_eq!(
+            [rules.routes().len(), rules.words().count(), rules.ids().headers.len(), rules.labels.0.len()],
+            [0; 4]
+        );
+        assert_eq!((name(&rules), rules.probes()), (None, false));
+        assert_eq!(Vec::from_iter(rules.muted_services()), [Name::new("vault")]);
+        let refusal = Rules::of_cluster("\ncluster_may_reveal = true", Path::new("rules")).unwrap_err().to_string();
+        assert!(refusal.contains('2') && refusal.contains("host's own file"), "{refusal}");
     }
 }

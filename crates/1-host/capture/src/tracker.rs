@@ -178,6 +178,12 @@ impl<I: Identity> Tracker<I> {
         &mut self.harvest.findings.names
     }
 
+    #[cfg(target_os = "linux")]
+    pub fn set_rules(&mut self, options: &Options) {
+        self.harvest.findings.names.set_rules(options.rules.routes(), options.word_rules());
+        self.harvest.findings.id_rules = options.rules.ids();
+    }
+
     pub fn into_names(self) -> Names {
         self.harvest.findings.names
     }

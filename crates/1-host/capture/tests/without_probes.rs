@@ -30,7 +30,7 @@ fn callers(program: &str) -> Vec<String> {
         callers.extend(calls.map(|call| call.instance.service().to_string()));
         Ok(())
     };
-    capture.run([&AtomicBool::new(true), &AtomicBool::new(false)], drop, || true, sink).unwrap();
+    capture.run([&AtomicBool::new(true), &AtomicBool::new(false)], drop, || true, || None, sink).unwrap();
     callers
 }
 
@@ -60,7 +60,7 @@ def call():
         stop.store(python.try_wait()?.is_some(), Ordering::Relaxed);
         Ok(())
     };
-    capture.run([&stop, &AtomicBool::new(false)], drop, || true, sink).unwrap();
+    capture.run([&stop, &AtomicBool::new(false)], drop, || true, || None, sink).unwrap();
     assert!(python.wait().unwrap().success());
     batches
 }
@@ -173,7 +173,7 @@ print(flush=True), input()";
             calls.extend(spans.map(|it| (it.method.as_str(), it.instance.service().as_str(), it.facts.unproven)));
             Ok(())
         };
-        capture.run([&AtomicBool::new(true), &AtomicBool::new(false)], drop, || true, sink).unwrap();
+        capture.run([&AtomicBool::new(true), &AtomicBool::new(false)], drop, || true, || None, sink).unwrap();
         python.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
         assert!(python.wait().unwrap().success());
         assert_eq!(calls, [("GET /config", "shop", Unproven::OWNER), ("GET /orders", "shop", Unproven::NONE)]);

@@ -49,7 +49,7 @@ pub struct Findings {
     pub reported_ns: i64,
     /// Without it, calls get no ids, and messages no keys that are made from their content.
     pub hash_key: Option<HashKey>,
-    pub(crate) id_rules: IdRules,
+    pub id_rules: IdRules,
     pub(crate) greeters: Greeters,
     shared: FxHashMap<TypeId, Box<dyn Any + Send>>,
     pub(crate) values: Values,

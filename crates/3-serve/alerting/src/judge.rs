@@ -116,28 +116,28 @@ impl Suspicion {
 pub(super) mod tests {
     use super::*;
 
-    /// A message for each look, 2 s apart: sure failures of `A` or `B`, hedged ones of `a`, a `J`ob's, `S`low, `.` all
+    /// A letter for each look, 2 s apart: sure failures of `A` or `B`, hedged ones of `a`, a `J`ob's, `S`low, `.` all
     /// clear, or `?`.
-    pub fn looks(messages: &str) -> impl Iterator<Item = Look> {
-        (0..).zip(messages.chars()).map(|(step, message)| Look {
+    pub fn looks(letters: &str) -> impl Iterator<Item = Look> {
+        (0..).zip(letters.chars()).map(|(step, letter)| Look {
             period: Period { since_ms: 2_000 * step - 12_000, until_ms: 2_000 * step },
-            accused: Vec::from_iter(message.is_alphabetic().then(|| accused(message))),
-            is_all_clear: message == '.',
+            accused: Vec::from_iter(letter.is_alphabetic().then(|| accused(letter))),
+            is_all_clear: letter == '.',
             is_blind: false,
             requests: 500,
-            has_failed_requests: message != 'J',
+            has_failed_requests: letter != 'J',
         })
     }
 
-    pub fn accused(message: char) -> Accused {
-        let (service, is_sure) = (message.to_uppercase().collect(), message.is_uppercase());
-        let charge = Charge { service, is_failing: message != 'S', is_sure, ..Charge::default() };
+    pub fn accused(letter: char) -> Accused {
+        let (service, is_sure) = (letter.to_uppercase().collect(), letter.is_uppercase());
+        let charge = Charge { service, is_failing: letter != 'S', is_sure, ..Charge::default() };
         Accused { charge, is_clear: is_sure, ..Accused::default() }
     }
 
-    fn declared_at(messages: &str) -> Option<usize> {
+    fn declared_at(letters: &str) -> Option<usize> {
         let mut suspicion = Suspicion::new(REACHES_MS[0]);
-        looks(messages).position(|look| suspicion.weigh(look).is_some())
+        looks(letters).position(|look| suspicion.weigh(look).is_some())
     }
 
     #[test]
@@ -145,12 +145,12 @@ pub(super) mod tests {
         assert_eq!([".AA", "aAA", "A.A.A", "ABAB"].map(declared_at), [Some(2), Some(2), None, None]);
         let hiccup = "S".repeat(12);
         assert_eq!(declared_at(&[&*hiccup; 3].join(".")), None);
-        assert_eq!(["S", "a", "J"].map(|message| declared_at(&message.repeat(20))), [Some(12); 3]);
+        assert_eq!(["S", "a", "J"].map(|letter| declared_at(&letter.repeat(20))), [Some(12); 3]);
     }
 
     #[test]
     fn hiccups_of_one_service_after_another_are_no_incident_but_two_rivals_by_turns_are() {
-        assert_eq!(declared_at(&["a", "b", "c"].map(|message| message.repeat(11)).concat().repeat(3)), None);
+        assert_eq!(declared_at(&["a", "b", "c"].map(|letter| letter.repeat(11)).concat().repeat(3)), None);
         assert_eq!(declared_at(&"ab".repeat(10)), Some(12));
     }
 

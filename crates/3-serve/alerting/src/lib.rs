@@ -8,6 +8,7 @@ mod mishaps;
 mod notices;
 mod overflow;
 mod recovery_check;
+mod service_labels;
 mod service_metrics;
 mod slow_traces;
 mod watching;

@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use reqpath_api::v1::IncidentView;
-use reqpath_catalog::{Alerting, AlertingCommand, Catalog, Command, Incident, Receiver, Stage, State};
+use reqpath_catalog::{Alerting, AlertingCommand, Catalog, Command, Incident, Receiver, Severity, Stage, State};
 use reqpath_platform::owned;
 use reqpath_records::MILLISECOND_NS;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::{Courier, Message};
+use super::{Courier, Message, service_labels};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -99,6 +99,7 @@ async fn tell(
     let link = catalog.read(|state| state.alerting.notify.link.clone().or_else(|| own_url(state)));
     let notice = Notice {
         incident: IncidentView::of(&incident),
+        severities: incident.routing.iter().flat_map(|it| &it.severities).copied().collect(),
         stage,
         link: link.unwrap_or_default(),
         cluster: catalog.cluster_id(),
@@ -114,6 +115,7 @@ async fn tell(
 
 struct Notice {
     incident: IncidentView,
+    severities: Vec<Severity>,
     stage: Stage,
     link: String,
     cluster: u64,
@@ -129,7 +131,7 @@ impl Notice {
         match receiver {
             Receiver::Alertmanager(url) => {
                 let url = url.trim_end_matches('/').trim_end_matches("/api/v2/alerts");
-                Message { url: format!("{url}/api/v2/alerts"), idempotency_key: None, body: json!([self.alert()]) }
+                Message { url: format!("{url}/api/v2/alerts"), idempotency_key: None, body: self.alerts() }
             }
             Receiver::Webhook(url) => {
                 let key = format!("{:x}-{}-{}", self.cluster, self.incident.id, self.status());
@@ -151,18 +153,28 @@ impl Notice {
         self.incident.example.map(|id| format!("{}/#/trace/{id}", self.link.trim_end_matches('/')))
     }
 
+    /// An incident from before level 5 has no severity.
+    fn alerts(&self) -> Value {
+        let unrated = self.severities.is_empty().then_some(None);
+        self.severities.iter().copied().map(Some).chain(unrated).map(|severity| self.alert(severity)).collect()
+    }
+
     /// Alertmanager knows an alert by its labels, so none of them may change during an incident.
-    fn alert(&self) -> Value {
+    fn alert(&self, severity: Option<Severity>) -> Value {
         let (incident, now_ms) = (&self.incident, self.now_ms);
         let ends_ms = if self.stage == Stage::Ended { incident.until_ms } else { None };
         let confined_to = incident.confined_to.iter().map(|(key, value)| format!("{key}={value}"));
+        let own = [
+            ("alertname", "ReqpathIncident".into()),
+            ("cluster_id", format!("{:x}", self.cluster)),
+            ("incident", incident.id.to_string()),
+            ("service", incident.service.clone()),
+        ];
+        let own = own.into_iter().chain(severity.map(|it| ("severity", it.word().into())));
+        let mut labels = service_labels::for_prometheus(&incident.labels);
+        labels.extend(own.map(|(key, value)| (key.into(), value)));
         json!({
-            "labels": {
-                "alertname": "ReqpathIncident",
-                "cluster_id": format!("{:x}", self.cluster),
-                "incident": incident.id.to_string(),
-                "service": incident.service,
-            },
+            "labels": labels,
             "annotations": {
                 "summary": incident.headline,
                 "description": incident.detail,

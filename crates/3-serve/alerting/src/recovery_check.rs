@@ -241,9 +241,9 @@ mod tests {
     use super::*;
 
     /// Of an incident with no figures: the look that ends it, and whether with an all-clear.
-    fn ended_at(messages: &str) -> Option<(usize, bool)> {
+    fn ended_at(letters: &str) -> Option<(usize, bool)> {
         let (mut recovery_check, declared) = (RecoveryCheck::new(0), accused('A').charge);
-        looks(messages).enumerate().find_map(|(step, look)| match recovery_check.weigh(&declared, &look, &[])? {
+        looks(letters).enumerate().find_map(|(step, look)| match recovery_check.weigh(&declared, &look, &[])? {
             Turn::Ended(end, _) => Some((step, end.reason == EndReason::AllClear)),
             Turn::Revised(_) => None,
         })
@@ -263,7 +263,7 @@ mod tests {
         assert_eq!(ended_at(&"A....a????????BBBB".repeat(5)), None);
         assert_eq!(ended_at("AA......"), Some((6, true)));
         assert_eq!(
-            ["?", "B", "b"].map(|message| ended_at(&message.repeat(40))),
+            ["?", "B", "b"].map(|letter| ended_at(&letter.repeat(40))),
             [30, 11, 30].map(|it| Some((it, false)))
         );
     }

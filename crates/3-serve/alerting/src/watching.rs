@@ -9,7 +9,9 @@ use reqpath_api::reading::{Asker, Review, Sources, Suspect, overview_of};
 use reqpath_api::text::percent;
 use reqpath_api::v1::{Mood, Overview, OverviewQuery};
 use reqpath_api::{Health, Moment, Period, Problem};
-use reqpath_catalog::{Alerting, AlertingCommand, Catalog, Charge, Command, EndReason, Ending, Ill, Incident, Subject};
+use reqpath_catalog::{
+    Alerting, AlertingCommand, Catalog, Charge, Command, EndReason, Ending, Ill, Incident, Routing, Subject,
+};
 use reqpath_records::MILLISECOND_NS;
 use reqpath_store::{Bounds, SlowTraces, Traces};
 use tokio::time::{Instant, sleep};
@@ -19,6 +21,7 @@ use super::judge::{self, Accused, GRAIN_MS, Look, REACHES_MS, Suspicion};
 use super::mishaps::without_mishaps;
 use super::overflow;
 use super::recovery_check::{Check, HARMED_MAX, RecoveryCheck, Turn, is_at_entry};
+use super::service_labels;
 use super::slow_traces::slow_traces;
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
@@ -30,6 +33,7 @@ const LONG_LOOKS_APART: u64 = 5;
 const ONGOING_MAX: usize = 4;
 /// Harm that has lasted this long fills the steps before the longest look, and then the samples from long before.
 const BECOMES_USUAL_MS: [i64; 2] = [4 * REACHES_MS[1], 25 * 3_600_000];
+const LABELS_EARLIER_MS: i64 = 120_000;
 
 /// Finds incidents and follows them. A test can drive it without a catalog.
 pub struct Watch {
@@ -79,7 +83,11 @@ pub(super) async fn keep_watching(sources: Arc<Sources>, catalog: Catalog) -> In
     loop {
         let began = Instant::now();
         let round = async {
-            for command in watch.look_around(catalog.read(|state| Past::of(&state.alerting))).await? {
+            for mut command in watch.look_around(catalog.read(|state| Past::of(&state.alerting))).await? {
+                // A leader of the previous release would go on without the labels, and so page a second time.
+                if let AlertingCommand::Declare { incident, .. } = &mut command {
+                    incident.routing.take_if(|_| !catalog.has_fifth_level());
+                }
                 catalog.propose(Command::Alerting(command)).await.map_err(Problem::unavailable)?;
             }
             Ok::<_, Problem>(())
@@ -275,10 +283,19 @@ impl Watch {
             );
             let charge = if overflow::named(ongoing) < ONGOING_MAX { charge } else { overflow::of(&[&charge]) };
             tracing::info!(id, "an incident: {}", charge.headline);
-            let incident = Box::new(Incident { id, since_ms, end: None, charge, slow, told: Default::default() });
+            let (routing, told) = (Some(self.routing(&charge, since_ms, now_ms).await?), BTreeMap::new());
+            let incident = Box::new(Incident { id, since_ms, end: None, charge, slow, told, routing });
             return Ok(Some(AlertingCommand::Declare { after, incident }));
         }
         Ok(None)
+    }
+
+    /// A culprit that is down has served nothing since, so its labels come from before the incident too.
+    async fn routing(&self, charge: &Charge, since_ms: i64, now_ms: i64) -> Result<Routing, Problem> {
+        let period = Period { since_ms: (since_ms - LABELS_EARLIER_MS).max(0), until_ms: now_ms };
+        let found = service_labels::by_service(&self.sources, Some(&charge.service), &charge.confined_to, period);
+        let labels = found.await?.remove(&charge.service).unwrap_or_default();
+        Ok(Routing { labels, severities: [charge.severity()].into() })
     }
 
     /// Whether an operator has closed an incident for this very harm.

@@ -15,13 +15,14 @@ use reqpath_records::{MILLISECOND_NS, Trace, TraceId, TraceLine};
 use reqpath_store::ExportPage;
 use reqwest::StatusCode;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use reqpath_rollout::Agents;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::problem::Problem;
-use crate::v1::{
+use crate::v1::{AgentsQuery, ClusterRules, 
     Answered, BINARY_PAGE, CompareQuery, Compared, Found, Groups, GroupsQuery, Incidents, IncidentsQuery,
     InstanceHealth, MapQuery, Overview, OverviewQuery, ProcessUse, Question, Releases, ReleasesQuery, RoutePage,
     RouteQuery, Selection, ServiceMap, ServicePage, ServiceQuery, StatusQuery, TraceView,
@@ -133,6 +134,14 @@ impl Client {
 
     pub async fn incidents(&self, query: &IncidentsQuery) -> Result<Incidents, ClientError> {
         self.json("incidents", query).await
+    }
+
+    pub async fn agents(&self, query: &AgentsQuery) -> Result<Agents, ClientError> {
+        self.json("agents", query).await
+    }
+
+    pub async fn rules(&self) -> Result<ClusterRules, ClientError> {
+        self.json("rules", &[(); 0]).await
     }
 
     pub async fn labels(&self, query: &GroupsQuery) -> Result<Groups, ClientError> {

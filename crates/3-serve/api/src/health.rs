@@ -38,6 +38,11 @@ pub trait Health: Send + Sync + 'static {
         Ok(self.instances().await?.into_iter().map(|it| (it.instance, it.stuck)).collect())
     }
 
+    /// What live agents have told each node of themselves.
+    async fn check_ins(&self) -> Result<Vec<reqpath_rollout::Agent>, String> {
+        Ok(Vec::new())
+    }
+
     /// Every instance, without its plans.
     async fn instances(&self) -> Result<Vec<InstanceReport>, String>;
 

@@ -163,7 +163,7 @@ impl Period {
     }
 
     /// Out to the next multiples of the grain.
-    pub(crate) fn widened(self, grain_ns: i64) -> Period {
+    pub fn widened(self, grain_ns: i64) -> Period {
         let grain_ms = grain_ns / MILLISECOND_NS;
         let floor = |ms: i64| ms.div_euclid(grain_ms) * grain_ms;
         Period { since_ms: floor(self.since_ms), until_ms: floor(self.until_ms + grain_ms - 1) }

@@ -18,6 +18,7 @@ mod recovery;
 mod scale;
 mod share;
 mod steps;
+mod tail;
 mod verdict;
 
 pub use calm::{Sign, Stalls, Unusual};
@@ -29,4 +30,5 @@ pub use open::Present;
 pub use purpose::topic;
 pub use recovery::{Reading, Recovery};
 pub use steps::{Steps, Timeline};
+pub use tail::Tail;
 pub use verdict::{Case, Verdict};

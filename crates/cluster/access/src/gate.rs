@@ -15,6 +15,7 @@ use futures::StreamExt;
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt};
 use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
+use reqpath_rollout::{CHECK_IN_PATH, RULES_ORDER_PATH};
 use tower::ServiceExt;
 
 use crate::limits::{BODIES_BYTES_MAX, Limits};
@@ -36,13 +37,14 @@ pub const TRANSFER_PATH: &str = "/api/operator/transfer";
 /// By all gates of this process.
 pub static REFUSED_REQUESTS: AtomicU64 = AtomicU64::new(0);
 
-/// Shipping and OTLP need the agent's role, a `GET` the reader's, and everything else the operator's.
+/// Shipping, check-ins and OTLP need the agent's role, a `GET` the reader's, and everything else the operator's.
 pub struct Gate {
     router: Router,
     keys: Option<Arc<Keys>>,
     ingest: Limits,
     /// Apart from ingest, so that SDKs cannot starve agents.
     otlp: Limits,
+    check_ins: Limits,
     reads: Limits,
     /// Orders and readiness probes, which must get through when readers have filled their share.
     control: Limits,
@@ -57,6 +59,7 @@ impl Gate {
             // One address may speak for a whole fleet: a load balancer, a NAT or the simulator.
             ingest: Limits::new(50_000, 16_384, SHIPMENT_BYTES_MAX),
             otlp: Limits::new(50_000, 4_096, otlp::BODY_BYTES_MAX),
+            check_ins: Limits::new(50_000, 512, SMALL_BODY_BYTES_MAX),
             reads: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
             control: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
             transfers: Limits::new(50_000, 512, BODIES_BYTES_MAX).patient(),
@@ -136,8 +139,9 @@ impl Gate {
     fn rules_for(&self, request: &Request) -> (Role, &Limits) {
         match (request.method(), request.uri().path()) {
             (&Method::POST, Shipment::PATH) => (Role::Agent, &self.ingest),
+            (&Method::POST, CHECK_IN_PATH) => (Role::Agent, &self.check_ins),
             (&Method::POST, path) if otlp::is_path(path) => (Role::Agent, &self.otlp),
-            (&Method::POST, TRANSFER_PATH) => (Role::Operator, &self.transfers),
+            (&Method::POST, TRANSFER_PATH | RULES_ORDER_PATH) => (Role::Operator, &self.transfers),
             (&Method::GET | &Method::HEAD, READY_PATH) => (Role::Reader, &self.control),
             (&Method::GET | &Method::HEAD, _) => (Role::Reader, &self.reads),
             _ => (Role::Operator, &self.control),

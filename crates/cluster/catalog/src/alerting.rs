@@ -1,7 +1,7 @@
 //! What the leader has found out about the fleet's services, kept so that any node can show it and the next leader can go
 //! on: their counters, their incidents, and who has been told of those. It is used from level 3.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -55,6 +55,38 @@ pub struct Incident {
     pub slow: SlowTraces,
     /// The last that each receiver has accepted, by its number.
     pub told: BTreeMap<u32, Stage>,
+    /// From level 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub routing: Option<Routing>,
+}
+
+/// What its notices are routed by. Alertmanager knows an alert by these, so each severity is an alert of its own.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Routing {
+    /// The culprit's, when it was declared.
+    pub labels: BTreeMap<String, String>,
+    /// Its first, and a graver one if it has since reached that.
+    pub severities: BTreeSet<Severity>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Severity {
+    Warning,
+    Critical,
+}
+
+impl Severity {
+    pub fn word(self) -> &'static str {
+        if self == Severity::Critical { "critical" } else { "warning" }
+    }
+}
+
+impl Charge {
+    /// Failures are critical, unless they are only of calls that no request depends on.
+    pub fn severity(&self) -> Severity {
+        let is_unfelt = !self.harmed.is_empty() && self.harmed.iter().all(|it| it.indicator.ill == Ill::FailedCalls);
+        if self.is_failing && !is_unfelt { Severity::Critical } else { Severity::Warning }
+    }
 }
 
 /// The verdict that declared an incident.
@@ -275,6 +307,9 @@ impl Alerting {
             AlertingCommand::Revise { id, charge, slow, end } => {
                 let incident = self.incidents.iter_mut().rfind(|it| it.id == id && it.end.is_none());
                 let incident = incident.ok_or(Rejection::Conflict)?;
+                if let Some(Routing { severities, .. }) = &mut incident.routing {
+                    severities.insert(charge.severity().max(severities.last().copied().unwrap_or(Severity::Warning)));
+                }
                 (incident.charge, incident.slow) = (*charge, slow);
                 end.into_iter().for_each(|end| incident.finish(end));
             }
@@ -344,7 +379,7 @@ mod tests {
         let (charge, slow, told) = Default::default();
         AlertingCommand::Declare {
             after,
-            incident: Box::new(Incident { id, since_ms: 0, end: None, charge, slow, told }),
+            incident: Box::new(Incident { id, since_ms: 0, end: None, charge, slow, told, routing: None }),
         }
     }
 

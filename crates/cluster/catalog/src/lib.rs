@@ -32,8 +32,8 @@ mod withheld;
 mod write_off;
 
 pub use alerting::{
-    Alerting, AlertingCommand, Charge, Counted, EndReason, Ending, Harmed, Ill, Incident, Indicator, Receiver, Stage,
-    Subject,
+    Alerting, AlertingCommand, Charge, Counted, EndReason, Ending, Harmed, Ill, Incident, Indicator, Receiver, Routing,
+    Severity, Stage, Subject,
 };
 pub use command::{
     Command, Decision, DormantHostStates, Heartbeat, Join, Progress, QuietStream, Rejection, Reply, Seal, Standing,

@@ -10,6 +10,7 @@ use reqpath_platform::NodeId;
 use reqpath_platform::tagged::Unreadable;
 use reqpath_records::Name;
 use reqpath_records::status::RetentionStatus;
+use reqpath_rollout::{RuleSets, RulesOrder};
 use serde::{Deserialize, Serialize};
 
 use crate::retention::{Kept, Policy, Retention, RetentionOrder};
@@ -33,6 +34,8 @@ pub struct Settings {
     /// The template of each span's link to its logs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub logs_link: Option<String>,
+    #[serde(default, skip_serializing_if = "RuleSets::is_unused")]
+    pub rules: RuleSets,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,8 +67,9 @@ pub enum SettingsCommand {
         add: Vec<IpNet>,
         remove: Vec<IpNet>,
     },
-    /// From level 5.
+    /// This and the rest are from level 5.
     LinkLogs(Option<String>),
+    Rules(RulesOrder),
 }
 
 impl Settings {
@@ -143,6 +147,7 @@ impl Settings {
             }
             SettingsCommand::RaiseLevel(level) => self.level = self.level.max(level),
             SettingsCommand::LinkLogs(template) => self.logs_link = template,
+            SettingsCommand::Rules(order) => self.rules.obey(order),
             SettingsCommand::Unmonitored { add, remove } => {
                 remove.iter().for_each(|range| _ = self.unmonitored.remove(&range.trunc()));
                 self.unmonitored.extend(add.iter().map(IpNet::trunc));

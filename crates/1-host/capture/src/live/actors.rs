@@ -1,11 +1,14 @@
 //! From the process that a probe has seen to its instance.
 
 use std::net::IpAddr;
+use std::sync::mpsc::Sender;
 
 use super::census::Census;
+use super::muting::MutedServices;
 use super::naming::is_sidecar;
 use super::processes::{self, Image};
-use super::programs::{Member, Program};
+use super::programs::Member;
+use super::runtimes::Order;
 use crate::identity::Actor;
 use crate::recent::Recent;
 
@@ -14,26 +17,40 @@ struct Known {
     member: Member,
     image: Option<Image>,
     is_sidecar: bool,
+    is_muted: bool,
 }
-
-/// Is told of each actor's program, with the one that it had before.
-type Listener = Box<dyn Fn(Actor, Program, Option<Program>) + Send>;
 
 #[derive(Default)]
 pub(super) struct Actors {
     /// They are kept after their end, which may come before their packets are read.
     known: Recent<Actor, Known, 8192>,
-    pub on_naming: Option<Listener>,
+    /// With probes: whom they are to leave alone, and where orders to that end go.
+    pub muting: Option<(MutedServices, Sender<(u32, Order)>)>,
 }
 
 impl Actors {
     pub fn member(&mut self, actor: Actor, census: &mut Census) -> Option<Member> {
         let before = self.known.get_mut(actor).copied();
-        let known = look_up(actor, before, census).or(before)?;
+        let mut known = look_up(actor, before, census).or(before)?;
+        if let Some((muted, orders)) = &self.muting {
+            known.is_muted = known.member.program.instance().is_none_or(|it| muted.contains(it.service()));
+            if known.is_muted != before.is_some_and(|before| before.is_muted) {
+                drop(orders.send((actor.pid, if known.is_muted { Order::Mute(actor.image) } else { Order::Unmute })));
+            }
+        }
         self.known.insert(actor, known);
-        let (program, former) = (known.member.program, before.map(|before| before.member.program));
-        self.on_naming.iter().filter(|_| former != Some(program)).for_each(|tell| tell(actor, program, former));
         Some(known.member)
+    }
+
+    /// After a change of the rules. A muted process may give no event by which it would be looked at again.
+    pub fn review(&mut self, census: &mut Census) {
+        let mut living = Vec::new();
+        let lives = |known: &Known| processes::runs(known.member.pid, known.image);
+        self.known.extract_if(lives, |actor, known| living.push((actor, known)));
+        for (actor, known) in living {
+            self.known.insert(actor, known);
+            self.member(actor, census);
+        }
     }
 
     /// Of whatever runs under this actor's id by now.
@@ -63,5 +80,5 @@ fn look_up(actor: Actor, known: Option<Known>, census: &mut Census) -> Option<Kn
         Some((&address, _)) if is_sidecar => own(&[address])?,
         Some((_, container)) => Member { program: container.program, pid, founder: container.founder },
     };
-    Some(Known { member, image, is_sidecar })
+    Some(Known { member, image, is_sidecar, is_muted: false })
 }

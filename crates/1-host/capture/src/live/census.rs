@@ -216,6 +216,12 @@ impl Census {
         }
     }
 
+    pub fn set_rules(&mut self, options: &Options) {
+        if self.programs.set_rules(options) {
+            self.recount();
+        }
+    }
+
     /// A container's first program may have been a launcher, which has since become the service.
     pub fn review_container(&mut self, network: u64) {
         let founder = self.containers.values().find(|it| it.network == network).map(|container| container.founder);

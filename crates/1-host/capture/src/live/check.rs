@@ -109,7 +109,7 @@ fn services(census: &mut Census, options: &Options, scope: &Scope) -> Vec<Findin
     let processes = census.networked_processes().into_iter();
     let services = BTreeMap::from_iter(processes.map(|(instance, pid)| (instance.service().as_str(), pid as u32)));
     let judge = |(service, pid): (&str, u32)| {
-        if options.rules.mutes(service.into()) {
+        if options.rules.muted_services().any(|muted| muted.as_str() == service) {
             return vec![Finding::new("no", service, "a rule turns its probes off")];
         }
         let tls = TlsPlan::of(pid).and_then(|plan| plan.is_allowed().map(|()| plan.libraries));

@@ -6,13 +6,14 @@ use foldhash::HashMap;
 use reqpath_records::{Batch, Instance, NAME_BYTES_MAX, Name, Process};
 
 use super::ages::Ages;
-use crate::{Options, Rules};
+use super::muting::MutedServices;
+use crate::Options;
 
 pub(super) struct Evidence {
     /// `probed`, or why not.
-    sockets: Name,
+    pub sockets: Name,
     key: Option<(Name, Name)>,
-    pub rules: Rules,
+    muted: MutedServices,
     pub ages: Ages,
     /// Whether each instance that uses TLS is read.
     pub tls: HashMap<Instance, Name>,
@@ -23,11 +24,11 @@ pub(super) fn state(text: &str) -> Name {
 }
 
 impl Evidence {
-    pub fn new(sockets: &str, options: &Options) -> Self {
+    pub fn new(sockets: &str, options: &Options, muted: MutedServices) -> Self {
         Evidence {
             sockets: state(sockets),
             key: options.hash_key.map(|key| key.evidence()),
-            rules: options.rules.clone(),
+            muted,
             ages: Ages::default(),
             tls: HashMap::default(),
         }
@@ -44,7 +45,7 @@ impl Evidence {
         for instance in foldhash::HashSet::from_iter(runs.map(|spans| spans[0].instance)) {
             let parents = parents.get(&instance).copied().unwrap_or_else(|| "timing".into());
             let sockets =
-                if self.rules.mutes(instance.service()) { "probing is turned off".into() } else { self.sockets };
+                if self.muted.contains(instance.service()) { "probing is turned off".into() } else { self.sockets };
             let mut evidence = vec![("sockets".into(), sockets), ("parents".into(), parents)];
             evidence.extend(self.tls.get(&instance).map(|state| ("tls".into(), *state)));
             evidence.extend(self.key);

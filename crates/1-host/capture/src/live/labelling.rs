@@ -52,15 +52,22 @@ fn named<'a>(names: &mut Names, pairs: impl IntoIterator<Item = (&'a str, String
     pairs.into_iter().filter_map(|(key, value)| Some((key.into(), names.label(&value)?))).collect()
 }
 
+fn of_host(options: &Options) -> Set {
+    options.rules.labels.0.iter().chain(&options.labels.0).map(|(key, value)| (*key, *value)).collect()
+}
+
 impl Labelling {
     pub fn new(options: &Options) -> Self {
-        let of_host = options.rules.labels.0.iter().chain(&options.labels.0).map(|(key, value)| (*key, *value));
         Labelling {
-            of_host: of_host.collect(),
+            of_host: of_host(options),
             node: options.kubernetes.clone(),
             instances: HashMap::new(),
             cluster_domain: None,
         }
+    }
+
+    pub fn set_rules(&mut self, options: &Options) {
+        self.of_host = of_host(options);
     }
 
     /// A restarted service takes its old instance again, perhaps in a new version.

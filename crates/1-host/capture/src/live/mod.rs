@@ -15,6 +15,7 @@ mod holders;
 mod hops;
 mod interfaces;
 mod labelling;
+mod muting;
 mod names;
 mod naming;
 mod neighbours;
@@ -42,7 +43,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, anyhow};
 use nix::sched::{CloneFlags, setns};
-use reqpath_records::{CaptureGap, Loss, MILLISECOND_NS, SECOND_NS};
+use reqpath_records::{CaptureGap, Loss, MILLISECOND_NS, Name, SECOND_NS};
 use reqpath_wire::{Names, WATERMARK_LAG_NS};
 
 use self::census::Census;
@@ -140,7 +141,9 @@ impl Capture {
         warn_of_hidden_processes();
         let mut owners = HostOwners::new(census, clock, now_ns).context("cannot look at the network namespace")?;
         owners.scope = interfaces.scope();
-        let (sockets, state) = match (!scope.without_probes).then(|| Probing::start(&owners, options, scope)) {
+        owners.muted.set(&options.rules);
+        let with_probes = !scope.without_probes && options.rules.probes();
+        let (sockets, state) = match with_probes.then(|| Probing::start(&owners, scope)) {
             Some(Ok(probing)) => (Sockets::Probed(Box::new(probing)), "probed".into()),
             other => {
                 let hindrance = other.and_then(Result::err).map(|cause| format!("probing {cause}"));
@@ -149,6 +152,7 @@ impl Capture {
                 (Sockets::Polled(Box::new(polling)), hindrance.unwrap_or_else(|| "probing is turned off".into()))
             }
         };
+        let evidence = Evidence::new(&state, options, owners.muted.clone());
         let mut tracker = Tracker::new(options, owners, Names::new(&options.rules.routes()), rand::random());
         // Earlier calls are captured too, but their sockets may be gone before anyone has asked whose they were.
         tracker.cutter.begin(clock.now_ns());
@@ -157,7 +161,7 @@ impl Capture {
             interfaces,
             solicitations: Solicitations::default(),
             sockets,
-            evidence: Evidence::new(&state, options),
+            evidence,
             tracker,
             clock,
             restamper: Restamper::default(),
@@ -169,14 +173,21 @@ impl Capture {
         })
     }
 
+    /// `probed`, or why not.
+    pub fn probes(&self) -> Name {
+        self.evidence.sockets
+    }
+
     /// Reports at once, then four times a second until `stop` is set, and once more after that. Ahead of the reports,
     /// `tally` is told by how much the number of spans that have begun has changed. A sink that is not ready gets fewer
-    /// and larger reports, since packets would be dropped while this waited for it.
+    /// and larger reports, since packets would be dropped while this waited for it. After each report,
+    /// `new_rules` may give options whose rules hold from then on, except for their switches.
     pub fn run(
         mut self,
         [stop, may_be_a_copy]: [&AtomicBool; 2],
         tally: impl Fn(i64),
         is_sink_ready: impl Fn() -> bool,
+        mut new_rules: impl FnMut() -> Option<Options>,
         mut sink: impl FnMut(Report) -> Result<()>,
     ) -> Result<()> {
         let mut tallied = 0;
@@ -194,6 +205,10 @@ impl Capture {
                 let report = self.report(Tracker::cut)?;
                 tell(&self.tracker);
                 sink(report)?;
+                if let Some(options) = new_rules() {
+                    self.tracker.identity.set_rules(&options);
+                    self.tracker.set_rules(&options);
+                }
             }
             if may_be_a_copy.swap(false, Ordering::Relaxed) {
                 self.tracker.draw_new_ids(self.clock.now_ns());
@@ -326,13 +341,14 @@ impl Capture {
             },
         );
         let mut report = cut(&mut self.tracker, self.handled_ns);
+        report.unnamed_routes = self.tracker.names().take_unnamed_routes();
         report.batch.addresses = self.tracker.identity.addresses();
         let (from_ns, until_ns) = (self.reported_ns, self.clock.now_ns());
         let mut parents = Default::default();
         match &mut self.sockets {
             Sockets::Probed(probing) => {
                 probing.watch(&mut self.tracker, self.clock);
-                parents = probing.follow_relays(&self.tracker, &self.evidence.rules);
+                parents = probing.follow_relays(&self.tracker);
                 self.evidence.tls = probing.tls.states();
             }
             Sockets::Polled(polling) => {

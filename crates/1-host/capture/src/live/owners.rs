@@ -24,13 +24,14 @@ use super::census::Census;
 use super::clients::Clients;
 use super::clock::{SteadyClock, thread_time};
 use super::holders::{LOOK_UP_TIME, RESERVE};
+use super::muting::MutedServices;
 use super::programs::{Member, Program};
 use super::resolvers::Resolvers;
 use super::runtimes::Order;
 use super::servers::Servers;
 use super::sockets::Found;
 use super::{processes, remember, ring};
-use crate::Rules;
+use crate::Options;
 use crate::identity::{Actor, End, Guess, Identity, Owners, Pair, Queue, Speech};
 use crate::packet::{Link, Packet};
 
@@ -75,6 +76,7 @@ pub(super) struct HostOwners {
     network: u32,
     /// If interfaces are named, their addresses.
     pub scope: Option<Vec<IpAddr>>,
+    pub muted: MutedServices,
     resolvers: Resolvers,
     clock: SteadyClock,
     /// When the capture began.
@@ -93,8 +95,15 @@ impl HostOwners {
         let state =
             Arc::new(Mutex::new(State { actors, census, clients, servers, guessed_connections: 0, newcomers: None }));
         let network = std::fs::metadata("/proc/thread-self/ns/net")?.ino() as u32;
-        let (interfaces, resolvers) = Default::default();
-        Ok(HostOwners { state, interfaces, resolvers, network, scope: None, clock, opened_ns })
+        let (interfaces, resolvers, muted) = Default::default();
+        Ok(HostOwners { state, interfaces, resolvers, muted, network, scope: None, clock, opened_ns })
+    }
+
+    pub fn set_rules(&self, options: &Options) {
+        self.muted.set(&options.rules);
+        let State { actors, census, .. } = &mut *self.state.lock();
+        census.set_rules(options);
+        actors.review(census);
     }
 
     /// Gives the instance that an actor's process is part of by now, in any thread.
@@ -108,15 +117,8 @@ impl HostOwners {
     }
 
     /// Names each new process at once. A process is muted whenever it gets a name that the rules say so of.
-    pub fn watch_newcomers(&self, newcomers: Newcomers, rules: Rules, orders: Sender<(u32, Order)>) -> io::Result<()> {
-        let is_muted = move |program: Program| program.instance().is_none_or(|it| rules.mutes(it.service()));
-        self.state.lock().actors.on_naming = Some(Box::new(move |actor, program, former| {
-            if is_muted(program) {
-                drop(orders.send((actor.pid, Order::Mute(actor.image))));
-            } else if former.is_some_and(&is_muted) {
-                drop(orders.send((actor.pid, Order::Unmute)));
-            }
-        }));
+    pub fn watch_newcomers(&self, newcomers: Newcomers, orders: Sender<(u32, Order)>) -> io::Result<()> {
+        self.state.lock().actors.muting = Some((self.muted.clone(), orders));
         let (state, ring) = (Arc::downgrade(&self.state), newcomers.as_fd().try_clone_to_owned()?);
         self.state.lock().newcomers = Some(newcomers);
         let watch = move || watch_newcomers(&ring, &state);
@@ -256,10 +258,12 @@ fn watch_newcomers(ring: &OwnedFd, state: &Weak<Mutex<State>>) {
     }
 }
 
+/// It does not hold the state while it waits, or this thread and the next would keep each other alive after their capture.
 fn watch_connects(syns: &Socket, state: &Weak<Mutex<State>>) {
     let mut used = thread_time();
-    while let Some(state) = state.upgrade() {
+    while state.strong_count() > 0 {
         let Some(pair) = ring::wait(syns, 500).then(|| next_handshake(syns)).flatten() else { continue };
+        let Some(state) = state.upgrade() else { return };
         let is_spent = {
             let State { census, clients, .. } = &mut *state.lock();
             census.budget().spend(thread_time() - used + LOOK_UP_TIME);
@@ -270,6 +274,7 @@ fn watch_connects(syns: &Socket, state: &Weak<Mutex<State>>) {
             census.budget().share_left() <= RESERVE
         };
         if is_spent {
+            drop(state);
             std::thread::sleep(SPENT_PAUSE);
         }
     }

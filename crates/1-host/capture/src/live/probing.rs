@@ -17,7 +17,6 @@ use super::{Scope, evidence};
 use crate::connection::Connection;
 use crate::identity::Speech;
 use crate::tracker::Tracker;
-use crate::{Options, Rules};
 
 pub(super) struct Probing {
     probes: Arc<Mutex<Probes>>,
@@ -32,12 +31,12 @@ pub(super) struct Probing {
 }
 
 impl Probing {
-    pub fn start(owners: &HostOwners, options: &Options, scope: &Scope) -> Result<Probing, Error> {
+    pub fn start(owners: &HostOwners, scope: &Scope) -> Result<Probing, Error> {
         let (probes, events, newcomers) = Probes::load()?;
         let (probes, failed) = (Arc::new(Mutex::new(probes)), |cause: std::io::Error| Error::Failed(cause.to_string()));
         let runtimes = Runtimes::start(probes.clone()).map_err(failed)?;
-        owners.watch_newcomers(newcomers, options.rules.clone(), runtimes.orders.clone()).map_err(failed)?;
-        let tls = TlsReading::start(probes.clone(), owners.namer(), options.rules.clone(), !scope.without_tls_probes)
+        owners.watch_newcomers(newcomers, runtimes.orders.clone()).map_err(failed)?;
+        let tls = TlsReading::start(probes.clone(), owners.namer(), owners.muted.clone(), !scope.without_tls_probes)
             .map_err(failed)?;
         let with_loopback = scope.interfaces.is_empty() || scope.interfaces.iter().any(|name| name == "lo");
         let mut probing =
@@ -73,10 +72,10 @@ impl Probing {
     }
 
     /// Has each relay's runtime followed, and says what its instance's parents rest on.
-    pub fn follow_relays(&self, tracker: &Tracker<HostOwners>, rules: &Rules) -> HashMap<Instance, Name> {
+    pub fn follow_relays(&self, tracker: &Tracker<HostOwners>) -> HashMap<Instance, Name> {
         let mut parents = HashMap::default();
         let relays = tracker.observer.iter().flat_map(|observer| observer.relays());
-        for relay in relays.filter(|relay| !rules.mutes(relay.instance.service())) {
+        for relay in relays.filter(|relay| !tracker.identity.muted.contains(relay.instance.service())) {
             match (relay.rule, self.runtimes.follow(&relay)) {
                 (Some(rule), _) => _ = parents.insert(relay.instance, rule.word().into()),
                 (None, Some(why)) => {

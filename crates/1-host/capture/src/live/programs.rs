@@ -133,6 +133,15 @@ impl Programs {
         self.renamed.extend(founders.filter_map(|member| member.program.instance()));
     }
 
+    /// Says whether the processes must be named anew.
+    pub fn set_rules(&mut self, options: &Options) -> bool {
+        self.labelling.set_rules(options);
+        let before = std::mem::replace(&mut self.options, options.clone());
+        let renames = !before.rules.name_services_alike(&options.rules);
+        self.review(|member, _| renames && processes::lives(member.pid));
+        renames
+    }
+
     /// For a family that may have begun to listen, so that rules on ports are tried again.
     pub fn review_ports(&mut self, founder: i32) {
         if self.options.rules.use_ports() {

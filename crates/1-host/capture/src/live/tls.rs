@@ -17,8 +17,8 @@ use reqpath_probe::{Error, Probes, TlsPlan};
 use reqpath_records::{Instance, Name};
 
 use super::evidence;
+use super::muting::MutedServices;
 use super::processes::{self, Image};
-use crate::Rules;
 use crate::identity::Actor;
 use crate::observed::Plaintexts;
 
@@ -51,14 +51,14 @@ impl TlsReading {
     pub fn start(
         probes: Arc<Mutex<Probes>>,
         namer: impl Fn(Actor) -> Option<Instance> + Send + 'static,
-        rules: Rules,
+        muted: MutedServices,
         is_wanted: bool,
     ) -> io::Result<Self> {
         let ((orders, taken), (told, news)) = (channel(), channel());
         // Plain text must not reach a disk in a crash either. And uprobes hold descriptors.
         let is_wanted = is_wanted && setrlimit(Resource::RLIMIT_CORE, 0, 0).is_ok();
         _ = getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
-        let reader = Reader { probes, namer: Box::new(namer), rules, is_wanted, news: told, users: HashMap::default() };
+        let reader = Reader { probes, namer: Box::new(namer), muted, is_wanted, news: told, users: HashMap::default() };
         let thread = Some(std::thread::Builder::new().name("tls".into()).spawn(move || reader.serve(&taken))?);
         Ok(TlsReading { orders: Some(orders), news, thread, states: HashMap::default() })
     }
@@ -101,6 +101,8 @@ struct User {
     image: Option<Image>,
     /// `None` for one that belongs to no service.
     state: Option<State>,
+    /// The rules allowed reading it when it was last examined.
+    was_allowed: bool,
     /// Each with its uprobes. A library that is loaded later gets a plan of its own.
     plans: Vec<(TlsPlan, Box<dyn Send>)>,
     /// The size of all its libraries' code, which is cheap to ask for, and those of them that may have TLS.
@@ -110,7 +112,7 @@ struct User {
 struct Reader {
     probes: Arc<Mutex<Probes>>,
     namer: Box<dyn Fn(Actor) -> Option<Instance> + Send>,
-    rules: Rules,
+    muted: MutedServices,
     is_wanted: bool,
     news: Sender<News>,
     users: HashMap<u32, User>,
@@ -135,7 +137,7 @@ impl Reader {
     }
 
     fn may_read(&self, instance: Instance) -> bool {
-        self.is_wanted && !self.rules.mutes(instance.service())
+        self.is_wanted && !self.muted.contains(instance.service())
     }
 
     fn admit(&mut self, actor: Actor) {
@@ -143,6 +145,7 @@ impl Reader {
             actor,
             image: processes::image(actor.pid as i32),
             state: None,
+            was_allowed: false,
             plans: Vec::new(),
             libraries: Default::default(),
         };
@@ -153,7 +156,8 @@ impl Reader {
     fn examine(&mut self, mut user: User) {
         let actor = user.actor;
         if let Some(instance) = (self.namer)(actor) {
-            let outcome = if self.may_read(instance) { self.read(&mut user) } else { Err("is turned off".into()) };
+            user.was_allowed = self.may_read(instance);
+            let outcome = if user.was_allowed { self.read(&mut user) } else { Err("is turned off".into()) };
             let text = outcome.map_or_else(|why| format!("not read, as that {why}"), |it| format!("read, in {it}"));
             user.state = Some(State { instance, is_read: !user.plans.is_empty(), text: evidence::state(&text) });
             _ = self.news.send((actor.pid, user.state));
@@ -186,7 +190,7 @@ impl Reader {
     fn review(&mut self, mut user: User) {
         let (pid, instance) = (user.actor.pid, (!user.has_gone()).then(|| (self.namer)(user.actor)).flatten());
         match user.state.as_mut().zip(instance) {
-            Some((state, instance)) if self.may_read(state.instance) == self.may_read(instance) => {
+            Some((state, instance)) if user.was_allowed == self.may_read(instance) => {
                 if std::mem::replace(&mut state.instance, instance) != instance {
                     _ = self.news.send((pid, user.state));
                 }

@@ -71,6 +71,8 @@ pub struct Names {
     statements: Budget,
     /// Names with a subject, by the hash of what they were made from.
     recent: FxHashMap<u64, Name>,
+    /// The requests of each route that hides a word, since they were last taken.
+    unnamed: FxHashMap<Name, u64>,
     text: String,
     /// Such as `.svc.k8s.example.com`.
     services_suffix: Option<String>,
@@ -95,6 +97,7 @@ impl Names {
             subjects,
             statements,
             recent: FxHashMap::default(),
+            unnamed: FxHashMap::default(),
             text: String::new(),
             services_suffix: None,
         }
@@ -103,6 +106,16 @@ impl Names {
     pub fn with_words(mut self, rules: WordRules) -> Self {
         self.words.rules = rules;
         self
+    }
+
+    /// What has been learned of routes stays.
+    pub fn set_rules(&mut self, patterns: Vec<RoutePattern>, words: WordRules) {
+        (self.routes.patterns, self.words.rules) = (patterns, words);
+        self.recent.clear();
+    }
+
+    pub fn take_unnamed_routes(&mut self) -> Vec<(Name, u64)> {
+        self.unnamed.drain().collect()
     }
 
     /// Keeps what was learned of routes and learns no more, for a second reading of the same traffic.
@@ -171,7 +184,11 @@ impl Names {
                 &mut self.text,
             )
         });
-        (self.http.name(&self.text).unwrap_or_else(|| Name::new(method)), ticket)
+        let name = self.http.name(&self.text);
+        if let Some(name) = name.filter(|_| std::mem::take(&mut self.routes.has_hidden_word)) {
+            *self.unnamed.entry(name).or_default() += 1;
+        }
+        (name.unwrap_or_else(|| Name::new(method)), ticket)
     }
 
     /// The name of a gRPC method, if the path has the shape `/package.Service/Method`.

@@ -39,8 +39,10 @@ pub(crate) struct Visit<'a> {
 
 #[derive(Default)]
 pub(crate) struct Routes {
-    patterns: Vec<RoutePattern>,
+    pub patterns: Vec<RoutePattern>,
     pub trials: Trials,
+    /// The last template hides a word where routes have their names, or one that behaves as a route's does.
+    pub has_hidden_word: bool,
 }
 
 impl Routes {
@@ -56,6 +58,7 @@ impl Routes {
         words: &mut Words,
         template: &mut String,
     ) -> Option<Ticket> {
+        self.has_hidden_word = false;
         if !visit.cut && self.patterns.iter().any(|pattern| pattern.write_if_fits(path, template)) {
             return None;
         }
@@ -96,6 +99,8 @@ impl Routes {
                         &mut ticket,
                     );
                     is_hashed = tried == Some(Standing::Hashed);
+                    let is_at_start = matches!(follows, Follows::Nothing | Follows::Prefix) && !is_ruled_out;
+                    self.has_hidden_word |= is_hashed || is_at_start && tried != Some(Standing::Named);
                     (tried == Some(Standing::Named), tried.is_some())
                 }
             };

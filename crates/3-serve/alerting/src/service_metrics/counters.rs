@@ -14,6 +14,7 @@ use reqpath_store::{Spread, Spreads};
 use serde::{Deserialize, Serialize};
 
 use super::listeners::Sighting;
+use crate::service_labels::Labels;
 
 /// Past these, a service's further operations or callees are counted as one. Past half as many again, so are services.
 const OPERATIONS_MAX: usize = 6_000;
@@ -34,6 +35,9 @@ pub(super) struct Counters {
     pub operations: BTreeMap<Key, Series>,
     /// By client and server, and whether either has no agent.
     pub edges: BTreeMap<Key, Series>,
+    /// Those that each service's instances share and keep.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, Labels>,
     /// The commits that were passed over, since their segments could not be read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub owed: Vec<std::ops::Range<u64>>,
@@ -211,7 +215,7 @@ mod tests {
         let mut state = reqpath_catalog::State::default();
         state.alerting.counted.counters = counters.encode().into();
         let samples = |counted: &Counted| {
-            let page = super::super::exposition::write(&Counters::of(counted).unwrap(), None, 0);
+            let page = super::super::exposition::write(&Counters::of(counted).unwrap(), &[], None, 0);
             let samples = page.lines().filter_map(|line| line.rsplit_once("} "));
             samples.map(|(name, value)| (name.to_owned(), value == "0")).unzip::<_, _, Vec<_>, Vec<_>>()
         };

@@ -12,6 +12,7 @@ use reqpath_store::{Committed, RollupQuery};
 use tokio::time::{Instant, sleep};
 
 use super::counters::Counters;
+use super::labelling::Labelling;
 use super::listeners::{Listeners, directory, missed, note};
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
@@ -23,10 +24,10 @@ const REST_FACTOR: u32 = 8;
 const LISTENERS_FIRST_S: i64 = 300;
 
 pub(crate) async fn keep_counting(sources: Arc<Sources>, catalog: Catalog) -> Infallible {
-    let (mut listeners, mut has_warned) = (Listeners::new(), false);
+    let (mut listeners, mut labelling, mut has_warned) = (Listeners::new(), Labelling::default(), false);
     loop {
         let began = Instant::now();
-        let counted = count(&sources, &catalog, &mut listeners).await;
+        let counted = count(&sources, &catalog, &mut listeners, &mut labelling).await;
         if std::mem::replace(&mut has_warned, counted.is_err()) != has_warned
             && let Err(problem) = &counted
         {
@@ -38,7 +39,12 @@ pub(crate) async fn keep_counting(sources: Arc<Sources>, catalog: Catalog) -> In
 }
 
 /// Gives the bytes that it wrote.
-async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) -> Result<usize, Problem> {
+async fn count(
+    sources: &Sources,
+    catalog: &Catalog,
+    listeners: &mut Listeners,
+    labelling: &mut Labelling,
+) -> Result<usize, Problem> {
     let (before, end) = catalog.read(|state| (state.alerting.counted.clone(), state.segments.next_sequence()));
     if before.next_sequence == Some(end) {
         return Ok(0);
@@ -69,6 +75,7 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
         counters.owed.splice(..0, unread);
     }
     counters.missed = missed(listeners);
+    labelling.update(sources, &mut counters, 1000 * now_s).await?;
     sources.status_snapshot().await?.ledger.iter().for_each(|ledger| counters.ledger.clone_from(ledger));
     let counted = Counted { next_sequence: Some(next), counters: counters.encode().into(), is_inherited: false };
     let (bytes, command) = (counted.counters.len(), AlertingCommand::Count { after: before.next_sequence, counted });

@@ -2,8 +2,11 @@
 
 use std::fmt::{Display, Write};
 
+use reqpath_api::v1::IncidentView;
+
 use super::counters::{BOUNDS, Counters, FIRST_BOUND_LOG2_US, Histogram, Key};
 use super::exemplars::{Exemplar, Exemplars, Slot};
+use crate::service_labels::{Labels, for_prometheus};
 
 struct Page<'a> {
     text: String,
@@ -24,7 +27,17 @@ fn edge_labels((client, server, is_virtual): &Key) -> String {
     format!(r#"client="{client}",server="{server}",connection_type="{kind}""#)
 }
 
-pub(super) fn write(counters: &Counters, exemplars: Option<&Exemplars>, uncounted: u64) -> String {
+fn service_labels(service: &str, labels: &Labels) -> String {
+    let more = for_prometheus(labels).into_iter().map(|(key, value)| format!(r#",{key}="{}""#, escaped(&value)));
+    format!(r#"service="{}"{}"#, escaped(service), String::from_iter(more))
+}
+
+pub(super) fn write(
+    counters: &Counters,
+    incidents: &[IncidentView],
+    exemplars: Option<&Exemplars>,
+    uncounted: u64,
+) -> String {
     let mut page = Page { text: String::new(), exemplars };
     let operations = Vec::from_iter(counters.operations.iter().map(|(key, it)| (key, operation_labels(key), it)));
     let edges = Vec::from_iter(counters.edges.iter().map(|(key, it)| (key, edge_labels(key), it)));
@@ -53,6 +66,16 @@ pub(super) fn write(counters: &Counters, exemplars: Option<&Exemplars>, uncounte
     let help = "The same as the server saw it, or as its client did if it has no agent";
     let name = page.family("traces_service_graph_request_server_seconds", "histogram", help);
     edges.iter().for_each(|(_, labels, series)| page.histogram(name, labels, series.served(), None));
+
+    let name = page.family("reqpath_service_labels", "gauge", "The labels that a service's instances share");
+    for (service, labels) in &counters.labels {
+        page.sample(format_args!("{name}{{{}}} 1", service_labels(service, labels)), None);
+    }
+    let name = page.family("reqpath_incident", "gauge", "An incident that goes on, with its culprit's labels");
+    for IncidentView { id, service, labels, severity, .. } in incidents {
+        let (labels, severity) = (service_labels(service, labels), severity.as_deref().unwrap_or_default());
+        page.sample(format_args!(r#"{name}{{{labels},incident="{id}",severity="{severity}"}} 1"#), None);
+    }
 
     let name = page.family("reqpath_commits_uncounted", "gauge", "Commits of traces that these counters still lack");
     page.sample(format_args!("{name} {uncounted}"), None);
@@ -96,7 +119,8 @@ mod tests {
     #[test]
     fn a_name_stays_inside_its_label() {
         let key = ("a\"} 1\nb".into(), "\\".into(), true);
-        let text = write(&Counters { operations: [(key, Default::default())].into(), ..Counters::default() }, None, 0);
+        let text =
+            write(&Counters { operations: [(key, Default::default())].into(), ..Counters::default() }, &[], None, 0);
         let line = r#"calls_total{service="a\"} 1\nb",span_name="\\",span_kind="SPAN_KIND_CLIENT",status_code="STATUS_CODE_ERROR"} 0"#;
         assert!(text.contains(line), "{text}");
     }

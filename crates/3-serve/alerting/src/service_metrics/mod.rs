@@ -7,6 +7,7 @@ mod counters;
 mod counting;
 mod exemplars;
 mod exposition;
+mod labelling;
 mod listeners;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use axum::routing::get;
 use futures::future::OptionFuture;
 use reqpath_api::Problem;
 use reqpath_api::reading::{Shared, Sources};
+use reqpath_api::v1::IncidentView;
 use reqpath_catalog::Catalog;
 use reqpath_records::status::Ledger;
 
@@ -50,7 +52,8 @@ fn page(catalog: &Catalog, exemplars: Option<&Exemplars>) -> Result<String, Prob
     let counters = Counters::of(&counted)?;
     let owed: u64 = counters.owed.iter().map(|commits| commits.end - commits.start).sum();
     let uncounted = owed + end.saturating_sub(counted.next_sequence.unwrap_or(end));
-    Ok(exposition::write(&counters, exemplars, uncounted))
+    let incidents = catalog.read(|state| Vec::from_iter(state.alerting.ongoing().map(IncidentView::of)));
+    Ok(exposition::write(&counters, &incidents, exemplars, uncounted))
 }
 
 /// What the ledger held at the backup that the cluster was restored from. It is empty if there was none.

@@ -114,6 +114,11 @@ fn sentences(parts: impl IntoIterator<Item = Option<String>>) -> String {
     parts.into_iter().flatten().collect::<Vec<_>>().join(" ")
 }
 
+fn two_digits(amount: f64) -> i64 {
+    let unit = 10_f64.powf(amount.log10().floor() - 1.0);
+    ((amount / unit).round() * unit) as i64
+}
+
 fn describe(Unusual { entry, sign }: Unusual) -> String {
     let to = entry.map_or(String::new(), |(service, method)| format!(" to {service} {method}"));
     match sign {
@@ -261,10 +266,26 @@ impl Grounds<'_> {
             Symptom::Slowness => {
                 let added = duration(slowdowns().map(|slowdown| slowdown.added_ns).sum());
                 let share = percent(slowdowns().map(|slowdown| slowdown.share).sum::<f64>().min(1.0));
-                (
-                    format!("{} {added} to the average request", if sure { "adds" } else { "may add" }),
-                    Some(format!("That is {share} of all added time, and the largest part is in {}.", place.method)),
-                )
+                let (method, average) = (&place.method, format!("{added} to the average request"));
+                match self.evidence_loader.fleet.tail_of(harm) {
+                    Some(tail) => (
+                        format!(
+                            "{} {} of the requests to {} {} take about {}",
+                            if sure { "makes" } else { "may make" },
+                            percent(tail.share),
+                            tail.service,
+                            tail.method,
+                            duration(two_digits(tail.duration_ns))
+                        ),
+                        Some(format!(
+                            "It adds {average}, which is {share} of all added time, and the largest part is in {method}."
+                        )),
+                    ),
+                    None => (
+                        format!("{} {average}", if sure { "adds" } else { "may add" }),
+                        Some(format!("That is {share} of all added time, and the largest part is in {method}.")),
+                    ),
+                }
             }
             Symptom::Hanging => (
                 match harm.unmet.filter(|_| sure) {

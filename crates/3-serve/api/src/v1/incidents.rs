@@ -54,6 +54,12 @@ pub struct IncidentView {
     pub headline: String,
     pub detail: String,
     pub confined_to: BTreeMap<String, String>,
+    /// Those that the culprit's instances share, such as its team.
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
+    /// `critical` if requests or messages have failed, and otherwise `warning`. Null if it was declared before 0.3.0.
+    #[serde(default)]
+    pub severity: Option<String>,
     #[schema(value_type = Option<String>)]
     pub example: Option<TraceId>,
     /// The receivers that have yet to accept its last notice.
@@ -63,7 +69,7 @@ pub struct IncidentView {
 
 impl IncidentView {
     pub fn of(incident: &Incident) -> Self {
-        let charge = incident.charge.clone();
+        let (charge, routing) = (incident.charge.clone(), incident.routing.clone().unwrap_or_default());
         IncidentView {
             id: incident.id,
             since_ms: incident.since_ms,
@@ -77,6 +83,8 @@ impl IncidentView {
             headline: charge.headline,
             detail: charge.detail,
             confined_to: charge.confined_to,
+            labels: routing.labels,
+            severity: routing.severities.last().map(|it| it.word().into()),
             example: charge.example,
             untold: Vec::new(),
         }

@@ -14,7 +14,7 @@ pub struct Label {
 }
 
 impl Label {
-    pub(crate) fn pairs(labels: &[Label]) -> Vec<(String, String)> {
+    pub fn pairs(labels: &[Label]) -> Vec<(String, String)> {
         labels.iter().map(|label| (label.key.clone(), label.value.clone())).collect()
     }
 }

@@ -5,6 +5,7 @@
 
 mod absence;
 mod against;
+mod agents;
 mod compare;
 mod comparison;
 mod confinement;
@@ -52,6 +53,7 @@ use utoipa_axum::routes;
 
 pub use absence::{Absence, AbsenceCause};
 pub use against::{Against, Change, Changes};
+pub use agents::{AgentsQuery, ClusterRules};
 pub use compare::{CompareQuery, Compared, ComparedCall, Contrast, Difference};
 pub use comparison::{FailureGroup, Slowdown};
 pub(crate) use export::BINARY_PAGE;
@@ -108,6 +110,8 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
         .routes(routes!(trace::runner_up))
         .routes(routes!(export::export))
         .routes(routes!(health::status))
+        .routes(routes!(agents::agents))
+        .routes(routes!(agents::rules))
         .routes(routes!(health::instances))
         .routes(routes!(health::clocks))
         .routes(routes!(health::process))

@@ -48,6 +48,19 @@ async fn added_time_is_named_before_old_failures() {
 }
 
 #[tokio::test]
+async fn a_slowdown_of_few_requests_is_worded_by_those_and_a_wider_one_by_the_average() {
+    let headline = async |one_in: i64| {
+        let is_slow = |number| number >= FIRST_OF_PERIOD && number % one_in == 0;
+        let slowed = |number, usual| Request { callee_ms: if is_slow(number) { 930 } else { 10 }, ..usual };
+        let overview = overview(&traffic(0..1000, slowed)).await;
+        assert_eq!(verdict(&overview), (Mood::Slow, Some("cart")));
+        overview.finding.headline
+    };
+    assert_eq!(headline(25).await, "makes 4% of the requests to web GET / take about 980 ms");
+    assert_eq!(headline(2).await, "adds 460 ms to the average request");
+}
+
+#[tokio::test]
 async fn old_failures_are_named_if_nothing_is_new_and_they_are_many() {
     assert_eq!(verdict(&overview(&traffic(0..1000, with_noise)).await), (Mood::Failing, Some("flaky")));
     let rare = traffic(0..1000, |number, usual| Request { fails: number % 500 == 0, ..usual });

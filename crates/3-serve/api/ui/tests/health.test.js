@@ -35,7 +35,10 @@ function healthyCluster() {
     { host: "h1", service: "payments", instance: "payments-1", plan_steps: [], ...figures },
     { host: "h2", service: "cart", instance: "cart-1", plan_steps: [], ...figures },
   ];
-  return { status, instances, clocks: [] };
+  const listed = { versions: [], kernels: [], probes: [], unnamed_routes: [], agents: [] };
+  /** @type {import("schema").Agents} */
+  const agents = { count: 0, current: 0, ...listed };
+  return { status, instances, clocks: [], agents };
 }
 
 /** @param {import("node:test").TestContext} t @param {ReturnType<typeof healthyCluster>} cluster */
@@ -159,4 +162,22 @@ test("a dead node is behind by an unknown time", async (t) => {
   cluster.status.nodes[0].state = "down";
   const page = await openHealth(t, cluster);
   await page.getByRole("table", { name: "Nodes" }).getByRole("cell", { name: "unknown" }).waitFor();
+});
+
+test("a roll-out shows which agents lack the rules, and names stay text", async (t) => {
+  const cluster = healthyCluster();
+  const costs = { cpu_percent: 1.5, memory_bytes: 48e6, silent_ms: 0, unnamed_routes: {}, labels: {} };
+  const runs = { version: "0.3.0", kernel: "6.1.0", probes: "probed", is_capturing: true, is_restricted: false };
+  Object.assign(cluster.agents, {
+    count: 24_000,
+    current: 23_999,
+    versions: [{ value: "0.3.0", agents: 24_000 }],
+    agents: [{ host: "h2", rules: [3], rules_state: "refused", refusal: "rules 4:1: <b>no</b>", ...costs, ...runs }],
+    unnamed_routes: [{ route: "POST /{id}", spans_per_second: 120, hosts: 4, busiest_host: "h1" }],
+  });
+  const page = await openHealth(t, cluster);
+  const row = page.getByRole("table", { name: "Versions and rules" }).getByRole("row").last();
+  assert.match(await row.innerText(), /h2.*0\.3\.0.*6\.1\.0.*probed.*1\.5%.*MB.*refused.*3.*<b>no<\/b>/s);
+  assert.match(await page.locator("main").innerText(), /present rules are on 23,999 of 24,000 agents.*23,999 more/s);
+  assert.match(await page.getByRole("table", { name: "Unnamed routes" }).innerText(), /POST \/\{id\}.*120/s);
 });

@@ -8,6 +8,7 @@ import { card, empty, notice, stack, tiles, toned } from "../widgets/blocks.js";
 import { filterForm, textField } from "../widgets/fields.js";
 import { didYouMean, nearNames } from "../widgets/suggestions.js";
 import { plansView } from "./plans.js";
+import { rolloutCards } from "./rollout.js";
 import { agentsTable, instancesTable, nodesTable } from "./tables.js";
 import { healthVerdict, unaccounted } from "./verdict.js";
 
@@ -18,8 +19,12 @@ const HOSTS_NAMED = 20;
 /** @param {import("../address.js").Address} address */
 export async function healthView({ query }) {
   if (query.host) return plansView(query.host, query.instance);
-  const asked = /** @type {const} */ ([get("status", { partial: true }), get("instances"), get("clocks")]);
-  const [status, instances, clocks] = await Promise.allSettled(asked);
+  const [status, instances, clocks, rollout] = await Promise.allSettled([
+    get("status", { partial: true }),
+    get("instances"),
+    get("clocks"),
+    get("agents", { host: query.find }),
+  ]);
   if (status.status === "rejected") {
     if (!(status.reason instanceof ApiError && status.reason.status === 404)) throw status.reason;
     const advice = "These traces come from a file. Health shows a running cluster's ledger, agents and matchers.";
@@ -30,7 +35,12 @@ export async function healthView({ query }) {
     );
   }
   const unanswered = [instances, clocks].find((answer) => answer.status === "rejected");
-  return report(status.value, valueOr(instances), valueOr(clocks), query, unanswered?.reason.message);
+  return stack(
+    report(status.value, valueOr(instances), valueOr(clocks), query, unanswered?.reason.message),
+    ...(rollout.status === "fulfilled"
+      ? rolloutCards(rollout.value)
+      : [card("Versions and rules", null, toned("muted", `Not known just now: ${rollout.reason.message}`))]),
+  );
 }
 
 /** @template T @param {PromiseSettledResult<T[]>} answer */

@@ -1,0 +1,23 @@
+//! The services whose probes the rules turn off.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use parking_lot::RwLock;
+use reqpath_records::Name;
+
+use crate::Rules;
+
+/// Clones share it, so that new rules reach every thread.
+#[derive(Clone, Default)]
+pub(super) struct MutedServices(Arc<RwLock<HashSet<Name>>>);
+
+impl MutedServices {
+    pub fn set(&self, rules: &Rules) {
+        *self.0.write() = rules.muted_services().collect();
+    }
+
+    pub fn contains(&self, service: Name) -> bool {
+        self.0.read().contains(&service)
+    }
+}

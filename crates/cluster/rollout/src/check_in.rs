@@ -1,0 +1,43 @@
+//! What an agent posts as JSON, and the node's answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Labels, RuleSet, RuleSetId};
+
+pub const CHECK_IN_PATH: &str = "/api/agent";
+/// New rules arrive within 10 s even if the first node that is asked does not answer.
+pub const CHECK_IN_INTERVAL: Duration = Duration::from_secs(4);
+pub const UNNAMED_ROUTES_MAX: usize = 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CheckIn {
+    pub host: String,
+    /// From the host's own options and file, so that no rule can change which rules it gets.
+    pub labels: Labels,
+    pub version: String,
+    pub kernel: String,
+    /// `probed`, or why not.
+    pub probes: String,
+    pub is_capturing: bool,
+    /// The sets that it was last sent, and those that it goes by. They differ if it has refused the first.
+    pub received: Vec<RuleSetId>,
+    pub applied: Vec<RuleSetId>,
+    pub refusal: Option<String>,
+    /// The host's own file lets the cluster only turn things off.
+    pub is_restricted: bool,
+    pub cpu_percent: f32,
+    pub memory_bytes: u64,
+    /// Spans a second, of the busiest routes that hide a word.
+    pub unnamed_routes: BTreeMap<String, f32>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Answer {
+    /// All that apply to the host, the most specific first. `None` if the agent has received just those.
+    pub rules: Option<Vec<RuleSet>>,
+}
