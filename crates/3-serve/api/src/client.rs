@@ -12,20 +12,20 @@ use reqpath_access::Urls;
 use reqpath_platform::hedge::{Budget, Health, Hedge};
 use reqpath_records::status::Status;
 use reqpath_records::{MILLISECOND_NS, Trace, TraceId, TraceLine};
+use reqpath_rollout::Agents;
 use reqpath_store::ExportPage;
 use reqwest::StatusCode;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
-use reqpath_rollout::Agents;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::problem::Problem;
-use crate::v1::{AgentsQuery, ClusterRules, 
-    Answered, BINARY_PAGE, CompareQuery, Compared, Found, Groups, GroupsQuery, Incidents, IncidentsQuery,
-    InstanceHealth, MapQuery, Overview, OverviewQuery, ProcessUse, Question, Releases, ReleasesQuery, RoutePage,
-    RouteQuery, Selection, ServiceMap, ServicePage, ServiceQuery, StatusQuery, TraceView,
+use crate::v1::{
+    AgentsQuery, Answered, BINARY_PAGE, ClusterRules, CompareQuery, Compared, Found, Groups, GroupsQuery, Incidents,
+    IncidentsQuery, InstanceHealth, MapQuery, Overview, OverviewQuery, ProcessUse, Question, Releases, ReleasesQuery,
+    RoutePage, RouteQuery, Selection, ServiceMap, ServicePage, ServiceQuery, StatusQuery, TraceView,
 };
 use crate::{Length, Moment};
 
