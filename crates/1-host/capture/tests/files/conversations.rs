@@ -20,8 +20,8 @@ const HEADERS_BYTES: usize = 40;
 const EXCHANGES: usize = 60;
 /// A span's start may be this far off. Two writes that are closer cannot be told from one message.
 const TOLERANCE_NS: i64 = 6 * MILLISECOND_NS;
-/// A last acknowledgement passed for a hang, and pushes amid a likeness to TLS went unnoticed.
-const ONCE_FAILED: [u64; 6] = [905_279, 910_926, 2_008_477, 2_009_783, 2_012_277, 2_013_064];
+/// A last acknowledgement passed for a hang, and pushes or a trailing message amid a likeness to TLS went unnoticed.
+const ONCE_FAILED: [u64; 7] = [905_279, 910_926, 2_008_477, 2_009_783, 2_012_277, 2_013_064, 7_024_969];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Habits {

@@ -460,6 +460,8 @@ impl Conversation {
             self.last_speaker = Some(from.other());
         }
         self.unreadable = handover == Handover::GiveUp;
+        // The next reader has not seen the last turn, so it cannot tell a request from a message that only trails an answer.
+        self.pairing.is_proved &= self.protocol != Protocol::Tls || self.is_client_led;
         self.is_client_led |=
             matches!(self.protocol, Protocol::Smtp | Protocol::Mysql | Protocol::Postgres | Protocol::Tds);
         calls.end_probation();
