@@ -362,9 +362,13 @@ async fn a_breaker_that_closes_again_within_each_step_leads_to_its_callee() {
 
 #[tokio::test]
 async fn a_callee_that_its_callers_leave_one_after_the_other_may_be_gone() {
-    for (lag, expected) in [(0, "cart gone"), (200, "cart gone?")] {
-        let caller =
-            |name, has_left: bool| hop(name, "GET /", 2).calling((!has_left).then(|| cart(5))).failing_if(has_left);
+    // With no other call that goes on, two callers that break at once leave the same records.
+    for (lag, calls_another, expected) in [(0, true, "cart gone"), (0, false, "cart gone?"), (200, true, "cart gone?")]
+    {
+        let caller = |name, has_left: bool| {
+            let calls = [calls_another.then(|| hop("sessions", "GET /user", 1)), (!has_left).then(|| cart(5))];
+            hop(name, "GET /", 2).calling(calls.into_iter().flatten()).failing_if(has_left)
+        };
         assert_eq!(
             verdict(|broken, tick| [caller("web", broken), caller("admin", tick >= ONSET - lag)]).await,
             expected

@@ -239,11 +239,14 @@ impl<'a> Inquiry<'a> {
             self.evidence.served_by(edge.callee).is_some_and(|it| probes(it) >= FEW) && probes(&edge.flow) == 0.0;
         // One may have the address cached for longer. But two callers that break one after the other look the same.
         let others = Vec::from_iter(self.evidence.other_callers(edge).filter(|it| self.has_left(it)));
-        let have_siblings_lost = self.evidence.siblings(edge).map(has_lost).reduce(|a, b| a || b);
-        // So do two that break at once. If their other calls are missing too, nothing singles this callee out.
-        let is_confirmed =
-            was_probed || have_siblings_lost != Some(true) && others.iter().any(|it| self.stopped_with(it, edge));
-        let is_alone = have_siblings_lost == Some(false);
+        let have_siblings_lost = |edge: &Edge| self.evidence.siblings(edge).map(has_lost).reduce(|a, b| a || b);
+        let is_alone = have_siblings_lost(edge) == Some(false);
+        // So do two that break at once. The callee is singled out only if one's other calls go on, and neither's are missing.
+        let is_singled_out = |other: &Edge| {
+            let both = [edge, other].map(have_siblings_lost);
+            both.contains(&Some(false)) && !both.contains(&Some(true))
+        };
+        let is_confirmed = was_probed || others.iter().any(|it| is_singled_out(it) && self.stopped_with(it, edge));
         (was_probed || !others.is_empty() || is_alone && accused.has(Doubt::UnseenUpstream))
             .then(|| Lead { is_ambiguous: !is_confirmed, ..Lead::new(edge, Fault::Gone) })
     }
