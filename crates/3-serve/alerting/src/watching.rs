@@ -207,6 +207,8 @@ impl Watch {
     ) -> Result<(Look, Vec<Check>), Problem> {
         let [since, until] = [period.since_ns(), period.until_ns()].map(|time_ns| Some(Moment::UnixNs(time_ns)));
         let query = OverviewQuery { since, until, ..Default::default() };
+        // An incident that is dated by whole steps may have begun in the step before. That harm would lead up to any later one.
+        let usual_until_ms = usual_until_ms.map(|began_ms| began_ms - 1);
         let Review { overview, suspects, is_blind, evidence_loader } =
             overview_of(&self.sources, query, Asker::Watch { usual_until_ms }).await?;
         // What follows an incident must see all that is left of it.

@@ -259,9 +259,15 @@ async fn a_rest_that_has_yet_to_show_keeps_its_incident() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn harm_from_just_before_an_incidents_date_does_not_explain_anothers_fault_for_ever() {
+    assert_none("late ends", &[7383, 2_101_776]).await;
+}
+
+/// They are the records of a faint rest too.
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "late ends")]
-async fn known_issue_a_faint_faults_incident_ends_soon_beside_another_on_a_rare_route() {
-    assert_none("late ends", &[7383]).await;
+async fn known_issue_an_incident_ends_soon_though_its_culprits_steady_errors_were_few_before_it() {
+    assert_none("late ends", &[2_100_199]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -400,6 +406,7 @@ async fn a_faint_rest_of_slow_requests_keeps_its_incident_beside_another_fault()
 #[tokio::test(start_paused = true)]
 async fn two_callers_that_break_at_once_do_not_get_their_common_callee_surely_named() {
     assert_none("sure and wrong", &[990_224]).await;
+    assert_none("wrong incidents", &[2_100_792]).await;
 }
 
 #[tokio::test(start_paused = true)]
