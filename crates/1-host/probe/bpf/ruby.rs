@@ -4,6 +4,7 @@
 //! futex at the very bottom of its own stack, which tells that wake-up from those of the interpreter's lock.
 
 use crate::abi::{Action, Event, Layout, Runtime};
+use crate::calls::process;
 use crate::watch::{Task, layout_of, thread_pointer};
 use crate::{machine, map, program};
 
@@ -23,9 +24,10 @@ pub unsafe fn name_task(task: Task, layout: &Layout, event: &mut Event) {
     }
 }
 
+/// A thread may start others before it has touched a socket.
 #[inline(always)]
-unsafe fn pid_if_ruby(task: Task) -> Option<u32> {
-    Some(task.known_thread()?.pid).filter(|pid| layout_of(*pid).is_some_and(|layout| layout.is_ruby != 0))
+unsafe fn is_ruby(task: Task) -> Option<()> {
+    (layout_of(task.thread()?.pid)?.is_ruby != 0).then_some(())
 }
 
 #[inline(always)]
@@ -37,13 +39,18 @@ unsafe fn report_start(task: Task, thread: u64) -> Option<()> {
 
 #[inline(always)]
 pub unsafe fn see_futex(task: Task) -> Option<()> {
-    let (pid, registers) = (pid_if_ruby(task)?, task.registers());
+    let registers = task.registers();
     let address: u64 = registers.register(machine::CALL_ARGUMENTS[0]);
     // A condition variable has two futexes side by side.
-    let key = [pid.into(), address & !7];
+    let key = [process(), address & !7];
     match registers.register::<u32>(machine::CALL_ARGUMENTS[1]) & 0x7f {
-        FUTEX_WAKE => return report_start(task, *KEPT_THREADS.get(key)?),
+        FUTEX_WAKE => {
+            let thread = *KEPT_THREADS.get(key)?;
+            is_ruby(task)?;
+            return report_start(task, thread);
+        }
         FUTEX_WAIT_BITSET if task.thread_pointer().wrapping_sub(address) < BOTTOM_BYTES => {
+            is_ruby(task)?;
             KEPT_THREADS.get_or_insert(key, task.thread_pointer())?;
         }
         _ => {}
@@ -53,7 +60,7 @@ pub unsafe fn see_futex(task: Task) -> Option<()> {
 
 program! {
     "tp_btf/sched_process_fork" fn sched_process_fork(task, context) {
-        pid_if_ruby(task)?;
+        is_ruby(task)?;
         // A new process has the same one.
         report_start(task, Some(thread_pointer(context.argument(1))).filter(|it| *it != task.thread_pointer())?)
     }

@@ -94,7 +94,19 @@ impl Task {
         }
         let network_inode = load(load::<u64>(namespaces, Net) + offset(NetCommon), NamespaceInode);
         let task = Task { address, network_inode, network: listed(network_inode)?, thread: null_mut() };
-        (read_volatile(&SETTINGS.pid_namespace) == FIRST_PID_NAMESPACE || task.thread().is_some()).then_some(task)
+        let is_in_first = read_volatile(&SETTINGS.pid_namespace) == FIRST_PID_NAMESPACE;
+        (is_in_first || task.is_beside_agent(namespaces) || task.thread().is_some()).then_some(task)
+    }
+
+    /// Whether its own pid namespace is the agent's. That of its children is its own, unless it lies deeper.
+    /// Such a task needs no look-up, so an agent in a test's namespace knows as few threads as one on a host.
+    #[inline(always)]
+    unsafe fn is_beside_agent(self, namespaces: u64) -> bool {
+        let (of_children, pid): (u64, u64) = (load(namespaces, ChildrensPids), load(self.address, Pid));
+        let inode: u32 = load(of_children + offset(PidCommon), NamespaceInode);
+        u64::from(inode) == read_volatile(&SETTINGS.pid_namespace)
+            && pid != 0
+            && load::<u32>(of_children, NamespaceLevel) == load::<u32>(pid, PidLevel)
     }
 
     /// Spares all later look-ups of its thread.

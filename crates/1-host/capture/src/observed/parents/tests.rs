@@ -1007,6 +1007,16 @@ fn a_thread_of_rubys_calls_for_its_starter_whether_that_reads_its_requests_or_is
     }
 }
 
+#[test]
+fn a_kept_thread_of_rubys_whose_first_start_was_missed_calls_for_its_later_starters() {
+    let mut story = Story::of(Runtime::Ruby);
+    story.thread(9).task(9).read(500_000_000).thread(2).task(2).write(500_000_000).thread(3).task(3).write(1).read(1);
+    let links = story.repeat(40, |story, a, _| {
+        story.thread(1).task(1).read(a).spawn(3).thread(3).write(a + 1).read(a + 1).thread(1).task(1).write(a);
+    });
+    assert_eq!(links, [[11, 10]]);
+}
+
 /// As in a service's own queue, which no probe reads.
 #[test]
 #[should_panic(expected = "the hand-off is not followed")]

@@ -122,6 +122,10 @@ impl Follow for Threads {
         let thread = self.threads.get_or_insert_with(id, first);
         let of_item =
             self.items.get(event.task).copied().filter(|work| event.round == 0 && work.unclaimed_since_ns.is_none());
+        // Ruby keeps its threads, and one whose earlier start was missed has passed for a server that never responds.
+        if is_ruby && id == event.thread && of_item.is_some() {
+            thread.work.take_if(|work| work.unclaimed_since_ns.is_some());
+        }
         if event.action == Action::Spawn {
             // A server whose calls are all made by a pool has nothing else to prove the rule by.
             let is_loop = event.round > 0 && event.runtime == Runtime::Python;
