@@ -92,7 +92,13 @@ impl Search {
 
     #[inline(always)]
     fn begin_list(&mut self) {
-        (self.count, self.salt) = (0, self.salt.wrapping_add(SCATTER));
+        self.count = 0;
+        self.forget_met();
+    }
+
+    #[inline(always)]
+    fn forget_met(&mut self) {
+        self.salt = self.salt.wrapping_add(SCATTER);
     }
 
     #[inline(always)]

@@ -64,6 +64,8 @@ pub(super) unsafe fn find([top, bottom]: [u64; 2], places: &mut Places, slot: Sl
     search(slot)?.begin_list();
     search(slot)?.stack.scanned = 0;
     repeat(heap_scan, slot, chunks);
+    // In a shallow stack the two scans meet, and a task is a root only by its place from the bottom.
+    search(slot)?.forget_met();
     search(slot)?.stack.scanned = FROM_BOTTOM;
     repeat(heap_scan, slot, chunks);
     let search = pick(slot, LIST_MAX as u32)?;
