@@ -112,9 +112,9 @@ impl Observer {
         self.signals.next(now_ns, &mut self.sockets)
     }
 
-    /// The earliest time that a signal may still bear.
+    /// The earliest time that a signal may still bear, or of a call that waits for its link.
     pub fn undecided_since_ns(&self) -> Option<i64> {
-        self.signals.undecided_since_ns(&self.sockets)
+        self.signals.undecided_since_ns(&self.sockets).into_iter().chain(self.parents.undecided_since_ns()).min()
     }
 
     /// Goes through the events up to this time, all of whose calls must have been placed on their sockets.

@@ -185,8 +185,12 @@ unsafe fn see_message<const T: bool, const IS_WRITE: bool>(task: Task, sock: u64
     // So a class that was never asked for is due also just after a boot.
     (first.descriptor, first.now_s) = (call.descriptor, (ktime_get_boot_ns() / 1_000_000_000) as u32 + DESCRIPTION_S);
     let root = match call.root {
-        0 => roots::find(roots::own_stack(task, &heap.java)?, &mut heap.places, slot)?,
-        known => known,
+        0 => roots::find(roots::own_stack(task, &heap.java)?, &mut heap.places, slot),
+        known => Some(known),
+    };
+    let Some(root) = root else {
+        // On .NET, a connection's first request has no task until its first `await` waits.
+        return (IS_WRITE && heap.java.own == 0).then(|| retries::add(call))?;
     };
     let mut findings = *walk::from(root, slot)?;
     // A pool's thread that waits for the call, or is about to, does so for the task that it runs.

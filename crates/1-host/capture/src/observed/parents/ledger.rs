@@ -137,7 +137,8 @@ impl Ledger {
         self.call_in_doubt(call, work, if is_proved { 0.0 } else { UNPROVEN });
     }
 
-    fn call_in_doubt(&mut self, call: &Message, work: Work, doubt: f32) {
+    /// `doubt` is the rule's own chance of being wrong about this call.
+    pub fn call_in_doubt(&mut self, call: &Message, work: Work, doubt: f32) {
         let work = self.as_claimed(work);
         if is_answered(&work, &self.requests) {
             return self.call_late(call, work);

@@ -95,7 +95,12 @@ trait Follow {
     }
 
     /// Spans are about to be reported, so links that wait for later events should be given as far as they can.
-    fn pause(&mut self, _ledger: &mut Ledger) {}
+    fn pause(&mut self, _now_ns: i64, _ledger: &mut Ledger) {}
+
+    /// As of the last pause: when the earliest call was made whose span should wait for a link.
+    fn undecided_since_ns(&self) -> Option<i64> {
+        None
+    }
 }
 
 /// The surest first. Goroutines move between threads, so a thread's order says nothing of them.
@@ -166,10 +171,14 @@ impl Parents {
 
     pub fn pause(&mut self, now_ns: i64, link: &mut dyn FnMut(SpanId, Link)) {
         for process in self.processes.values_mut() {
-            process.trials.iter_mut().for_each(|(follower, ledger)| follower.pause(ledger));
+            process.trials.iter_mut().for_each(|(follower, ledger)| follower.pause(now_ns, ledger));
             process.give_links(link);
         }
         self.processes.retain(|_, process| now_ns.saturating_sub(process.active_ns) < IDLE_NS_MAX);
+    }
+
+    pub fn undecided_since_ns(&self) -> Option<i64> {
+        self.processes.values().flat_map(|it| &it.trials).filter_map(|(rule, _)| rule.undecided_since_ns()).min()
     }
 
     pub fn relays(&self) -> impl Iterator<Item = Relay> {

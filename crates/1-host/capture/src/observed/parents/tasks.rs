@@ -169,7 +169,7 @@ impl Follow for Tasks {
         self.rule
     }
 
-    fn pause(&mut self, ledger: &mut Ledger) {
+    fn pause(&mut self, _now_ns: i64, ledger: &mut Ledger) {
         self.works.extract_if(
             |work| !ledger.is_open(work),
             |task, work| self.outliving.insert(task, (work.first, work.method, work.task.and_then(NonZeroI64::new))),

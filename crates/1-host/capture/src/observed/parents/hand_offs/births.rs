@@ -12,7 +12,7 @@ const STRETCHES_KEPT: usize = 2 * KEPT;
 /// An object, and when it had that address.
 #[derive(Clone, Copy)]
 pub(super) struct Sighting {
-    place: Place,
+    pub place: Place,
     time_ns: i64,
 }
 
@@ -23,7 +23,7 @@ impl Sighting {
 }
 
 /// The number of collections so far, and an address.
-type Place = (u32, u64);
+pub(super) type Place = (u32, u64);
 
 /// How a stretch's thread has come by its work.
 #[derive(Clone, Copy, PartialEq)]

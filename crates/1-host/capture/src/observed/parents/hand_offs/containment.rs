@@ -39,6 +39,11 @@ impl Containment {
         self.responses.insert(response.id, Response { time_ns: response.passed_ns, has_failed: response.has_failed });
     }
 
+    /// For a request that has been answered since.
+    pub fn was_open(&self, work: &Work, at_ns: i64) -> bool {
+        self.responses.get(work.first).is_some_and(|response| response.time_ns > at_ns)
+    }
+
     /// For a reply that is read now. Timeouts and failures end requests early, and must not end the rule in an incident.
     pub fn reply(&mut self, work: &Work, call: &Message, is_open: bool, now_ns: i64) {
         let first = || Class { credit: Credit::TRUST, usual_ns: None };

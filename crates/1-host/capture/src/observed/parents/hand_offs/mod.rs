@@ -2,22 +2,29 @@
 //!
 //! A call belongs to the request that waits for it: by a thread that has read that request, or by continuations that end
 //! at its socket. Otherwise it belongs to the one that made its task (`births`), or the virtual thread that writes it.
+//! Failing both, it belongs to the request of the tasks that were made together with its own (`siblings`).
 //! No response is written by such a chain, so the rule is put to the test by `containment`.
 
 mod births;
 mod containment;
+mod siblings;
 #[cfg(test)]
 mod tests;
 
 use reqpath_probe::{Action, Event, VIRTUAL};
 use reqpath_records::{Name, Rule};
 
-use self::births::{Births, Sighting, Tenure};
+use self::births::{Births, Place, Sighting, Tenure};
 use self::containment::Containment;
+use self::siblings::{Answered, Siblings, WAIT_NS_MAX};
+use super::counts::UNPROVEN;
 use super::ledger::{Ledger, Work};
 use super::proof::{Credit, Proof};
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
+
+/// A call that has no reply yet will be walked from again, so it goes by a sibling only if that is all but certain.
+const OPEN_DOUBT_MAX: f32 = 0.02;
 
 /// A request that a thread has read, and not answered.
 #[derive(Clone, Copy)]
@@ -26,10 +33,19 @@ struct Serving {
     round: u32,
 }
 
-/// One that has no reply yet.
+/// A socket's latest, until it has its reply and no walk is to come.
 struct Call {
     message: Message,
     state: State,
+    /// Of its task, as that was last seen.
+    place: Place,
+    reply: Option<Message>,
+}
+
+impl Call {
+    fn new(message: &Message, state: State) -> Self {
+        Call { message: *message, state, place: Place::default(), reply: None }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +60,8 @@ enum State {
     Named(Work),
     /// Its socket has other calls out, and the heap does not say which is meant.
     Crowded,
+    /// Its writer lost its core before it could report the write. The heap may by then show the socket's next call.
+    Overtaken,
 }
 
 #[derive(Default)]
@@ -57,9 +75,11 @@ pub(super) struct HandOffs {
     requests: Recent<u32, Option<Work>, KEPT>,
     /// By socket.
     calls: Recent<u32, Call, KEPT>,
-    /// The sockets of those written since the last pause that a later event may name.
+    /// The sockets of those lately written that a later event may name.
     unnamed: Vec<u32>,
     births: Births,
+    siblings: Siblings,
+    undecided_since_ns: Option<i64>,
     containment: Containment,
 }
 
@@ -107,10 +127,16 @@ impl HandOffs {
         ledger.respond(response, ledger.has_called(&own).then_some(own));
     }
 
-    fn write(&mut self, event: &Event, call: &Message) {
-        let has_others = call.stream != 0 || self.calls.get(event.socket).is_some_and(|it| !it.message.is_attempt);
+    fn write(&mut self, event: &Event, call: &Message, ledger: &mut Ledger) {
+        self.settle(event.socket, ledger);
+        let last = self.calls.get(event.socket);
+        if last.is_some_and(|it| it.message.id == call.id && matches!(it.state, State::Overtaken)) {
+            return;
+        }
+        let is_out = |it: &Call| !it.message.is_attempt && !matches!(it.state, State::Overtaken);
+        let has_others = call.stream != 0 || last.is_some_and(is_out);
         let state = if has_others { State::Crowded } else { State::Written(event.thread) };
-        self.calls.insert(event.socket, Call { message: *call, state });
+        self.calls.insert(event.socket, Call::new(call, state));
         self.unnamed.extend((event.thread & VIRTUAL != 0).then_some(event.socket));
     }
 
@@ -119,16 +145,18 @@ impl HandOffs {
         let (task, thread) = (Sighting::of(event), event.clue().thread);
         let call = self.calls.get_mut(event.socket)?;
         matches!(call.state, State::Written(_) | State::Traced { .. }).then_some(())?;
-        call.state = State::Traced { task, thread, of_socket };
+        (call.state, call.place) = (State::Traced { task, thread, of_socket }, task.place);
+        let message = call.message;
         if self.name(event.socket, ledger).is_none() {
             self.unnamed.push(event.socket);
+            self.siblings.see(task.place, &message, None);
         }
-        Some(())
+        self.settle(event.socket, ledger)
     }
 
     /// Where requests share a future, its maker and its waiter differ. So do they where a stretch has the wrong thread.
     fn name(&mut self, socket: u32, ledger: &mut Ledger) -> Option<()> {
-        let &Call { message, state } = self.calls.get(socket)?;
+        let &Call { message, state, place, .. } = self.calls.get(socket)?;
         let (maker, waiter) = match state {
             State::Written(thread) if thread & VIRTUAL != 0 => (None, self.work_of(thread)),
             State::Traced { task, thread, of_socket } => {
@@ -137,26 +165,62 @@ impl HandOffs {
             }
             _ => return None,
         };
-        let agree = maker.zip(waiter).map(|(maker, waiter)| maker.first == waiter.first);
+        let differ = maker.zip(waiter).is_some_and(|(maker, waiter)| maker.first != waiter.first);
         let work = waiter.or(maker)?;
-        let is_claimed = self.containment.holds_for(&work, &message) && ledger.is_open(&work);
-        match (is_claimed, agree) {
-            (true, Some(false)) => ledger.call_unproven(&message, work),
-            (true, _) => ledger.call(&message, work),
-            (false, _) => {}
-        }
-        self.calls.insert(socket, Call { message, state: State::Named(work) });
+        self.claim(&message, work, if differ { UNPROVEN } else { 0.0 }, ledger);
+        self.calls.get_mut(socket)?.state = State::Named(work);
+        self.siblings.see(place, &message, Some(work).filter(|_| !differ));
         Some(())
     }
 
+    /// For a call that may be about to be reported, after which a waiter would come too late.
+    fn name_finally(&mut self, socket: u32, ledger: &mut Ledger) -> Option<()> {
+        self.name(socket, ledger);
+        let call = self.calls.get_mut(socket).filter(|call| matches!(call.state, State::Traced { .. }))?;
+        let (message, (work, doubt)) = (call.message, self.siblings.work_of(call.place, &call.message)?);
+        (call.reply.is_some() || doubt <= OPEN_DOUBT_MAX).then_some(())?;
+        call.state = State::Named(work);
+        self.claim(&message, work, doubt, ledger);
+        Some(())
+    }
+
+    fn claim(&self, call: &Message, work: Work, doubt: f32, ledger: &mut Ledger) {
+        if self.containment.holds_for(&work, call) && ledger.read_ns(&work).is_some_and(|ns| ns <= call.passed_ns) {
+            ledger.call_in_doubt(call, work, doubt);
+        }
+    }
+
+    fn claim_answered(&mut self, ledger: &mut Ledger) {
+        for Answered { call, reply, work, doubt } in std::mem::take(&mut self.siblings.answered) {
+            self.claim(&call, work, doubt, ledger);
+            ledger.counts.reply(&reply);
+        }
+    }
+
     fn reply(&mut self, event: &Event, reply: &Message, ledger: &mut Ledger) -> Option<()> {
-        self.calls.get(event.socket).filter(|call| call.message.id == reply.id)?;
-        self.name(event.socket, ledger);
-        let Call { message, state: State::Named(work) } = self.calls.remove(event.socket)? else {
+        let call = self.calls.get_or_insert_with(event.socket, || Call::new(reply, State::Overtaken));
+        if matches!(call.state, State::Overtaken) {
+            call.message = *reply;
             return None;
-        };
+        }
+        (call.message.id == reply.id).then_some(())?;
+        call.reply = Some(*reply);
+        // The probes walk again as its reply is read, and report that next.
+        (!matches!(call.state, State::Traced { .. })).then_some(())?;
+        self.settle(event.socket, ledger)
+    }
+
+    /// Ends a socket's call, if that has been answered.
+    fn settle(&mut self, socket: u32, ledger: &mut Ledger) -> Option<()> {
+        let reply = self.calls.get(socket)?.reply?;
+        self.name_finally(socket, ledger);
+        let Call { message, state, place, .. } = self.calls.remove(socket)?;
+        self.siblings.reply(place, &reply);
+        let State::Named(work) = state else { return None };
+        ledger.counts.reply(&reply);
         let held = self.containment.holds_for(&work, &message);
-        self.containment.reply(&work, &message, ledger.is_open(&work), event.time_ns);
+        let was_open = ledger.is_open(&work) || self.containment.was_open(&work, reply.passed_ns);
+        self.containment.reply(&work, &message, was_open, reply.passed_ns);
         if held && !self.containment.holds_for(&work, &message) {
             ledger.proof.record([&work; 2], false);
         }
@@ -178,11 +242,12 @@ impl Follow for HandOffs {
             match act {
                 Act::TakeRequests => self.take(event, message, ledger),
                 Act::Respond => self.respond(event, message, ledger),
-                Act::Call => self.write(event, message),
+                Act::Call => self.write(event, message, ledger),
                 Act::TakeReplies { are_whole: true } => _ = self.reply(event, message, ledger),
                 _ => {}
             }
         }
+        self.claim_answered(ledger);
     }
 
     fn see_heap(&mut self, event: &Event, ledger: &mut Ledger) {
@@ -200,9 +265,23 @@ impl Follow for HandOffs {
             (_, Some(work)) => self.children.insert(event.clue().thread, work.passed_on(event)),
             (_, None) => {}
         }
+        self.claim_answered(ledger);
     }
 
-    fn pause(&mut self, ledger: &mut Ledger) {
-        std::mem::take(&mut self.unnamed).into_iter().for_each(|socket| _ = self.name(socket, ledger));
+    fn pause(&mut self, now_ns: i64, ledger: &mut Ledger) {
+        for socket in std::mem::take(&mut self.unnamed) {
+            self.name_finally(socket, ledger);
+            self.settle(socket, ledger);
+            let waits = |call: &Call| now_ns - call.message.passed_ns < WAIT_NS_MAX;
+            if self.calls.get(socket).is_some_and(|call| matches!(call.state, State::Traced { .. }) && waits(call)) {
+                self.unnamed.push(socket);
+            }
+        }
+        self.claim_answered(ledger);
+        self.undecided_since_ns = self.siblings.undecided_since_ns(now_ns);
+    }
+
+    fn undecided_since_ns(&self) -> Option<i64> {
+        self.undecided_since_ns
     }
 }

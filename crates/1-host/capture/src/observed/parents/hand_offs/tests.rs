@@ -53,9 +53,13 @@ impl Service {
 
     /// A worker writes it, and the walk finds this, and the socket of this request.
     fn call(&mut self, id: u64, clue: Clue, request: u64) -> &mut Self {
+        self.write(WORKER, id).walk(id, clue, request)
+    }
+
+    fn walk(&mut self, id: u64, clue: Clue, request: u64) -> &mut Self {
         let event =
             Event { action: Action::Await, thread: WORKER, socket: id as u32, parent: request, ..Event::default() };
-        self.write(WORKER, id).clue(event, clue)
+        self.clue(event, clue)
     }
 
     fn allocate(&mut self, thread: u32, start: u64) -> &mut Self {
@@ -165,4 +169,91 @@ fn calls_that_outlive_their_requests_are_left_to_timing_unless_those_timed_out_o
     assert_eq!(last_parents(0, false), [true, false]);
     assert_eq!(last_parents(100, false), [true, true]);
     assert_eq!(last_parents(0, true), [true, true]);
+}
+
+#[test]
+fn a_write_that_is_reported_after_its_reply_takes_nothing_from_the_sockets_next_call() {
+    let mut service = Service::default();
+    service.read(1, 10).read(2, 20).read(WORKER, 11).call(11, by(0, 0), 20);
+    let next = Event { thread: WORKER, socket: 11, ..Event::default() };
+    service.tell(next, Act::Call, &[21]).clue(Event { action: Action::Await, parent: 20, ..next }, by(0, 0));
+    assert_eq!([11, 21].map(|id| service.parent(id)), [None, Some(20)]);
+}
+
+#[test]
+fn a_waiter_that_is_found_as_the_reply_is_read_names_the_call() {
+    let mut service = Service::default();
+    service.read(1, 10).call(11, by(0, 8), 0).read(WORKER, 11).walk(11, by(0, 8), 10);
+    assert_eq!(service.parent(11), Some(10));
+}
+
+const STRIDE: u64 = 800;
+
+impl Service {
+    /// A loop has served so many requests, each with two calls whose tasks are a stride apart.
+    fn after_pairs(count: u64, are_together: bool) -> Service {
+        let mut service = Service { round: 1, ..Service::default() };
+        for id in (100..).step_by(10).take(count as usize) {
+            service.read(1, id).call(id + 1, by(0, 1000 * id), id);
+            if !are_together {
+                service.read(WORKER, id + 1);
+            }
+            service.call(id + 2, by(0, 1000 * id + STRIDE), id).read(WORKER, id + 1).read(WORKER, id + 2).write(1, id);
+        }
+        service
+    }
+
+    /// Nothing waits for the call as it is written, nor as its reply is read.
+    fn answer_early(&mut self, id: u64, task: u64) -> &mut Self {
+        self.call(id, by(0, task), 0).read(WORKER, id).walk(id, by(0, task), 0)
+    }
+
+    /// Request 10 then awaits a call whose task lies so far above.
+    fn early_link(&mut self, distance: u64) -> Option<(u64, bool)> {
+        self.read(1, 10).answer_early(11, 8).call(12, by(0, 8 + distance), 10);
+        self.links.get(&11).copied()
+    }
+
+    fn undecided_after(&mut self, wait_ms: i64) -> Option<i64> {
+        self.parents.pause(self.now_ns + wait_ms * MILLISECOND_NS, &mut |_, _| {});
+        self.parents.undecided_since_ns()
+    }
+}
+
+#[test]
+fn a_call_that_nobody_waited_for_goes_with_the_task_that_lies_a_fan_outs_distance_away() {
+    assert_eq!(Service::after_pairs(300, true).early_link(STRIDE), Some((10, true)));
+    assert_eq!(Service::after_pairs(20, true).early_link(STRIDE), Some((10, false)));
+    assert_eq!(Service::after_pairs(4, true).early_link(STRIDE), None);
+    assert_eq!(Service::after_pairs(200, true).early_link(STRIDE + 64), None);
+    assert_eq!(Service::after_pairs(200, false).early_link(STRIDE), None);
+}
+
+#[test]
+fn a_distance_that_also_parts_requests_names_nothing() {
+    let mut service = Service::after_pairs(30, true);
+    for id in (1000..1400).step_by(20) {
+        service.read(1, id).read(1, id + 10).call(id + 1, by(0, 1000 * id), id);
+        service.call(id + 12, by(0, 1000 * id + STRIDE), id + 10);
+    }
+    assert_eq!(service.early_link(STRIDE), None);
+}
+
+#[test]
+fn a_sibling_names_no_request_that_came_after_the_call_nor_one_across_a_collection() {
+    let mut service = Service::after_pairs(200, true);
+    service.answer_early(11, 8).read(1, 10).call(12, by(0, 8 + STRIDE), 10);
+    service.read(1, 20).answer_early(21, 9000).collections = 1;
+    service.call(22, by(0, 9000 + STRIDE), 20);
+    assert_eq!([11, 21].map(|id| service.parent(id)), [None; 2]);
+}
+
+#[test]
+fn spans_wait_for_a_sibling_only_briefly_and_only_where_one_has_been_of_use() {
+    let mut service = Service::after_pairs(200, true);
+    service.call(21, by(0, 20_000), 0);
+    assert_eq!(service.undecided_after(0), None);
+    let written_ns = service.now_ns - MILLISECOND_NS;
+    service.early_link(STRIDE);
+    assert_eq!([0, 1000].map(|wait_ms| service.undecided_after(wait_ms)), [Some(written_ns), None]);
 }

@@ -182,7 +182,7 @@ impl Follow for LastRead {
         }
     }
 
-    fn pause(&mut self, ledger: &mut Ledger) {
+    fn pause(&mut self, _now_ns: i64, ledger: &mut Ledger) {
         self.rounds.values_mut().for_each(|round| round.settle_read(Next::Unknown, &mut self.memory, ledger));
     }
 }
