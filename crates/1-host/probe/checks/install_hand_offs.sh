@@ -22,7 +22,7 @@ build_hand_offs() (
   erlc "$services/hand_offs/bookings.erl"
   for version in 8 10; do
     mkdir dotnet$version && ln -s "$cache/conda-dotnet=$version/lib/dotnet/dotnet" dotnet$version/dotnet
-    for name in storefront bookings; do
+    for name in storefront bookings clinic; do
       cp -r "$services/hand_offs/$name" dotnet$version
       DOTNET_CLI_HOME=$PWD dotnet$version/dotnet build --disable-build-servers --verbosity quiet --configuration Release \
         --source . dotnet$version/$name --output dotnet$version/out >build.log || { cat build.log && exit 1; }

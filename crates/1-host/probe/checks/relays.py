@@ -56,11 +56,15 @@ for version in ("17", "21", "25"):
         COMMANDS[f"{server}{version}-{style}-{client}"] = [*java, "Storefront", server, style, client]
     for server, style, client in product(("jdk", "servlet", "netty"), ("pool", "virtual", "stages"), ("url", "http")):
         COMMANDS[f"bookings{version}-{server}-{style}-{client}"] = [*java, "Bookings", server, style, client]
+    styles = ("cached", "stealing", "virtual", "pooled", "async")
+    for server, style in [*product(("tomcat", "jetty", "netty"), styles), ("netty", "promises")]:
+        COMMANDS[f"clinic{version}-{server}-{style}"] = [*java, "Clinic", server, style]
 COMMANDS["tomcat25-zgc"] = [HAND_OFFS / "java25", "-XX:+UseZGC", *COMMANDS["tomcat25-executor-jdk"][1:]]
 for name, threads, app in [
     ("puma", "512:512", "storefront"),
     ("puma-few", "8:64", "storefront"),
     ("bookings-puma", "16:128", "bookings"),
+    ("clinic-puma", "32:256", "clinic"),
 ]:
     COMMANDS[name] = [*PUMA.split(), threads, f"hand_offs/{app}.ru"]
 for client in ("own", "httpc"):
@@ -68,7 +72,8 @@ for client in ("own", "httpc"):
 for version in ("8", "10"):
     dotnet = HAND_OFFS / f"dotnet{version}"
     COMMANDS[f"aspnet{version}"] = ["DOTNET_PROCESSOR_COUNT=4", dotnet / "dotnet", dotnet / "out/Storefront.dll"]
-    COMMANDS[f"bookings-aspnet{version}"] = [*COMMANDS[f"aspnet{version}"][:2], dotnet / "out/Bookings.dll"]
+    for app in ("Bookings", "Clinic"):
+        COMMANDS[f"{app.lower()}-aspnet{version}"] = [*COMMANDS[f"aspnet{version}"][:2], dotnet / f"out/{app}.dll"]
 
 
 class Lab:

@@ -16,10 +16,20 @@ pub(super) const CLASSES: &[(&str, Entry)] = &[
     ("sun/nio/ch/SocketChannelImpl", end(kind::SOCKET, "fdVal")),
 
     // Waiters are stacked, so `next` comes first: the earliest is the likeliest to have begun the work.
-    ("java/util/concurrent/FutureTask", step("waiters").task("state")),
+    ("java/util/concurrent/FutureTask", step("waiters callable").task("state")),
+    ("java/util/concurrent/Executors$RunnableAdapter", step("task")),
     ("java/util/concurrent/FutureTask$WaitNode", step("next thread")),
     ("java/util/concurrent/CompletableFuture", step("stack").task("result")),
     ("java/util/concurrent/CompletableFuture$Completion", step("next thread fn dep base")),
+    // Other tasks of a `ForkJoinPool` only wrap something that has the waiters.
+    ("java/util/concurrent/ForkJoinTask$AdaptedCallable", step("aux callable").task("status")),
+    ("java/util/concurrent/ForkJoinTask$AdaptedInterruptibleCallable", step("aux callable").task("status")),
+    ("java/util/concurrent/ForkJoinTask$AdaptedRunnable", step("aux runnable").task("status")),
+    ("java/util/concurrent/ForkJoinTask$AdaptedRunnableAction", step("aux runnable").task("status")),
+    ("java/util/concurrent/ForkJoinTask$AdaptedInterruptibleRunnable", step("aux runnable").task("status")),
+    ("java/util/concurrent/RecursiveAction", step("aux").task("status")),
+    ("java/util/concurrent/RecursiveTask", step("aux").task("status")),
+    ("java/util/concurrent/ForkJoinTask$Aux", step("next thread")),
     ("java/util/concurrent/atomic/AtomicReference", step("value")),
     ("java/util/concurrent/atomic/AtomicReferenceArray", step("array")),
 
@@ -55,7 +65,11 @@ pub(super) const CLASSES: &[(&str, Entry)] = &[
     ("io/netty/channel/DefaultChannelPipeline", step("channel head").channel("channel")),
     ("io/netty/channel/AbstractChannelHandlerContext", step("pipeline handler next")),
     ("io/netty/util/DefaultAttributeMap$DefaultAttribute", step("value next")),
-    ("io/netty/util/concurrent/DefaultPromise", step("listener listeners")),
+    ("io/netty/channel/DefaultChannelPromise", step("listener listeners")),
+    ("io/netty/util/concurrent/DefaultPromise", step("listener listeners").made_for_call()),
+    ("io/netty/util/concurrent/PromiseCombiner$1", step("this$0")),
+    ("io/netty/util/concurrent/PromiseCombiner", step("aggregatePromise")),
+    ("io/netty/util/concurrent/PromiseNotifier", step("promises")),
     ("io/netty/util/concurrent/DefaultFutureListeners", step("listeners")),
 
     // Tomcat's asynchronous servlets.
