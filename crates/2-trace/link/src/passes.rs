@@ -77,7 +77,7 @@ impl Passes {
 
         // 5. What is leaving is bounded by what has been proved: of each lone call, and of the process.
         self.lone_calls.follow(spans, window, first, &self.late_calls, now_ns);
-        self.track_record.bound(spans, window, first, now_ns, model.shapes.reaction.quantile_ns(0.99) as i64);
+        self.track_record.bound(spans, window, first, now_ns);
     }
 
     /// What is left of the share of links that an engine expects to be right.

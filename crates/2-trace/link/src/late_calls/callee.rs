@@ -88,7 +88,8 @@ impl Callee {
     }
 
     pub fn chance_of_idle_timer(&self) -> f32 {
-        if self.waiters.lag_ns() < IDLE_NS_MIN { 0.0 } else { self.waiters.chance_of_idle_timer() }
+        let may_be_timer = self.waiters.lag_ns() >= IDLE_NS_MIN && self.waiters.explains_class();
+        if may_be_timer { self.waiters.chance_of_idle_timer() } else { 0.0 }
     }
 
     pub fn note_sequel(&mut self, follows: [bool; 2]) {

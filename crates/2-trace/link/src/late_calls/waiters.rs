@@ -26,6 +26,7 @@ const FIRST_IDLE_PERIODS: f32 = 3.0;
 /// What a call with too short a lag to tell leaves of the evidence, which may be of strays.
 const IDLENESS_KEPT: f32 = 0.7;
 const OVERTAKEN_SHARE: f32 = 0.01;
+const OTHERS_PER_FOLLOWING_MAX: f32 = 0.25;
 
 #[derive(Default)]
 pub struct Busy {
@@ -118,6 +119,11 @@ impl Waiters {
 
     pub fn chance_of_idle_timer(&self) -> f32 {
         1.0 - (-self.idleness.max(0.0)).exp()
+    }
+
+    /// Whether nearly all of the class's lone calls are seen to follow a response. Where lags vary, only those at one lag may be.
+    pub fn explains_class(&self) -> bool {
+        self.others[0].all <= OTHERS_PER_FOLLOWING_MAX * self.following
     }
 
     pub fn fade(&mut self, kept: f32) {

@@ -57,10 +57,9 @@ impl IdlePeriods {
             return 0.0;
         }
         let odds = |share: Share| share.part / (share.all - share.part).max(1.0);
-        // Two standard deviations, so that a steady job casts no doubt by chance.
-        let margin = 1.0
-            + 2.0
-                * (in_idle_periods.part.recip() + (in_idle_periods.all - in_idle_periods.part).max(1.0).recip()).sqrt();
-        (margin * odds(in_idle_periods) / odds(self.share)).min(1.0)
+        // A job hides a few calls of requests in the variance of its rate, so that much stays unexplained.
+        let Share { all, part } = in_idle_periods;
+        let deviation = (part.recip() + (all - part).max(1.0).recip()).sqrt();
+        (odds(in_idle_periods) / odds(self.share)).min(1.0 - deviation).max(0.0)
     }
 }

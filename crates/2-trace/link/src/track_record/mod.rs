@@ -5,8 +5,9 @@
 //! nor than its process's lost calls and its method's age allow. `journal/track-record.md` has the figures of each bound.
 
 mod bursts;
-mod guesses;
 mod riders;
+mod surplus;
+mod trades;
 mod twins;
 mod values;
 mod worst_case;
@@ -20,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use crate::share::Share;
 use crate::window::Window;
 use bursts::Bursts;
-use guesses::Guess;
 use riders::Riders;
+use trades::Trades;
 use twins::Twins;
 use values::Values;
 use worst_case::WorstCase;
@@ -39,9 +40,6 @@ pub const DOUBT_MAX: f32 = 0.15;
 const SHARED_VALUE_FACTOR: f32 = 0.2;
 /// The chance that a link is a job's call, in a class of which nearly all are. It goes by the square of their share.
 const ADOPTED_MAX: f32 = 0.3;
-/// Most lost calls are missed by requests that show a sign of it. Not so in a class of which this share is lost.
-const UNFELT_SHARE_MIN: f32 = 0.25;
-const MISUNDERSTOOD_SHARE: f32 = 0.3;
 /// The chance that a request makes a call of a kind that is yet to show, times the number of its method's that have shown
 /// theirs: in a process that has made calls, and in one that has not. It is dropped after so many.
 const YOUNG_DOUBTS: [f32; 2] = [0.05, 0.002];
@@ -51,28 +49,21 @@ const YOUNG_REQUESTS: f32 = 300.0;
 /// More open requests than this are a crowd. One that outlasts so many rounds is of streams.
 const FEW_REQUESTS: f32 = 32.0;
 const FIRST_ROUNDS: u64 = 8;
+/// In those rounds even a call that follows its response closely may be yet to end. So only this many requests count for each.
+const SETTLED_PER_ROUND: f32 = 2.0;
 /// Many of the calls that are lost in those rounds belong to requests that began before the capture.
 const FIRST_LOSS_WEIGHT: f32 = 0.6;
 /// Probes are relied on for a method if they saw this share of so many requests.
 const PROBED_SHARE_MIN: f32 = 0.8;
 const MEMORY_PROBED: f32 = 5000.0;
-/// A link that probes missed has this many times its class's mean doubt more.
-const UNOBSERVED_FACTOR: f32 = 2.0;
-/// So has one that nothing prompted, for the mean doubt beyond the second, if nearly all of its class are such.
-const UNPROMPTED_FACTOR: f32 = 4.0;
-const UNPROMPTED_FREE_DOUBT: f32 = 0.02;
-/// A wrong link spoils two requests, and nothing tells which one lacks a call that is detached or that probes missed.
-/// The engines admit half of their errors on the latter.
+/// A wrong link spoils two requests, and nothing tells which one lacks a call that is detached.
 const SPOILED_PER_DETACHED: f32 = 2.0;
-const SPOILED_PER_UNOBSERVED: f32 = 4.0;
 const NAMES_MAX: usize = 1024;
 
 #[derive(Default)]
 struct Class {
     /// Of its links from timing.
     doubt: Share,
-    /// Those of them that nothing prompted.
-    unprompted: Share,
     /// Of its links and its lone calls: the ones that were not found, and those that pass for a job's.
     lost: Share,
     of_jobs: Share,
@@ -101,13 +92,14 @@ pub struct TrackRecord {
     methods: FxHashMap<Option<Name>, Method>,
     /// The requests that are to be counted as settled, with their ends.
     settling: VecDeque<(i64, Option<Name>)>,
-    /// For each request: the calls that it is expected to lack without showing it.
-    unfelt: Share,
-    /// The same for the calls that were given to another request, as detached ones or unseen by probes.
+    /// For each request: the calls that were not found. The request that made one often shows no sign of it.
+    lost: Share,
+    /// The same for the calls that were given to another request as detached ones.
     strays: Share,
     /// By class, in the first rounds: the calls that have ended, and those that have been decided.
     first_calls: FxHashMap<Name, [f32; 2]>,
     twins: Twins,
+    trades: Trades,
     riders: Riders,
     bursts: Bursts,
     values: Values,
@@ -151,8 +143,9 @@ fn is_inferred(call: &Span) -> bool {
     call.facts.observed.is_none()
 }
 
-fn spoiled_by(call: &Call, per_doubt: f32) -> f32 {
-    (per_doubt * (1.0 - call.confidence.get())).min(1.0)
+/// Whether nothing but timing ties it to its request.
+fn is_guessed(call: &Span) -> bool {
+    is_inferred(call) && call.shares.is_none()
 }
 
 fn is_unexplained(call: &Span) -> bool {
@@ -166,14 +159,7 @@ impl TrackRecord {
     }
 
     /// For the fragments from `first` on.
-    pub fn bound(
-        &mut self,
-        [finished, open]: [&[&Span]; 2],
-        window: &mut Window,
-        first: usize,
-        watermark_ns: i64,
-        prompt_ns: i64,
-    ) {
+    pub fn bound(&mut self, [finished, open]: [&[&Span]; 2], window: &mut Window, first: usize, watermark_ns: i64) {
         if !self.has_called && finished.iter().chain(open).any(|span| span.kind == Kind::Client) {
             (self.has_called, self.settled) = (true, 0);
         }
@@ -183,38 +169,39 @@ impl TrackRecord {
         self.rounds += 1;
         let open_requests = || open.iter().filter(|span| span.kind == Kind::Server).count() as f32;
         let has_turned_over = self.rounds > FIRST_ROUNDS || self.requests + FEW_REQUESTS > open_requests();
-        window.fragments[first..].iter().for_each(|fragment| self.note(fragment, has_turned_over, prompt_ns));
+        window.fragments[first..].iter().for_each(|fragment| self.note(fragment, has_turned_over));
         self.settle(window);
         let loose = window.loose_calls(watermark_ns).filter(|call| self.is_of_a_new_class(call)).count() as f32;
         let undecided =
-            Share { part: loose.max(self.undecided_first_calls(finished, &window.fragments[first..])), ..self.unfelt };
+            Share { part: loose.max(self.undecided_first_calls(finished, &window.fragments[first..])), ..self.lost };
         // Most of the undecided ones will find their requests, so they only keep others from being sure.
-        let has_lost_none =
-            (-self.unfelt.leaning_on(0.0, 4.0)).exp() * (-undecided.leaning_on(0.0, 4.0)).exp().max(1.0 - DOUBT_MAX);
+        let lacks_no_undecided = (-undecided.leaning_on(0.0, 4.0)).exp().max(1.0 - DOUBT_MAX);
         self.twins.doubt(&mut window.fragments[first..]);
         self.riders.doubt(&mut window.fragments[first..]);
-        let (strays, mut guesses) = (self.strays.leaning_on(0.0, 4.0), Vec::new());
+        let strays = self.strays.leaning_on(0.0, 4.0);
         for fragment in &mut window.fragments[first..] {
             match fragment {
                 Fragment::Request { request, calls, confidence } => {
-                    guesses.extend(guesses::among(request, calls, prompt_ns));
                     let is_observed = !calls.is_empty() && !calls.iter().any(|call| is_inferred(&call.span));
                     self.bound_request(request, confidence, is_observed);
                     lower(confidence, DoubtCause::TrackRecord, strays);
-                    confidence.cap(DoubtCause::LoneCalls, has_lost_none);
-                    for (call, guess) in calls.iter_mut().zip(guesses.drain(..)) {
-                        self.bound_link(call, guess);
-                        if guess.is_some() {
-                            confidence.cap_by(call.confidence);
-                        }
-                    }
+                    confidence.cap(DoubtCause::LoneCalls, lacks_no_undecided);
+                    calls.iter_mut().for_each(|call| self.bound_link(call));
                 }
-                Fragment::Detached { call, .. } => self.bound_link(call, None),
+                Fragment::Detached { call, .. } => self.bound_link(call),
                 Fragment::Lone { .. } | Fragment::Unmatched { .. } => {}
             }
         }
         self.values.doubt([finished, open], &mut window.fragments[first..], watermark_ns);
         self.worst_case.bound(window, first, watermark_ns, kept);
+        // These caps come last, since the worst case adds its doubt to what it finds, and counts the same lost calls.
+        self.trades.doubt(&mut window.fragments[first..]);
+        let has_lost_none = (-self.lost.leaning_on(0.0, 4.0)).exp();
+        for fragment in &mut window.fragments[first..] {
+            if let Fragment::Request { confidence, .. } = fragment {
+                confidence.cap(DoubtCause::LoneCalls, has_lost_none);
+            }
+        }
     }
 
     /// Requests leave while an engine still holds the first such calls, so those count as lost until one is decided.
@@ -247,14 +234,12 @@ impl TrackRecord {
         if self.classes.len().max(self.methods.len()) > NAMES_MAX {
             (self.classes, self.methods) = Default::default();
         }
-        let of_classes = self
-            .classes
-            .values_mut()
-            .flat_map(|class| [&mut class.doubt, &mut class.unprompted, &mut class.lost, &mut class.of_jobs]);
+        let of_classes =
+            self.classes.values_mut().flat_map(|class| [&mut class.doubt, &mut class.lost, &mut class.of_jobs]);
         let shares = of_classes.chain(self.methods.values_mut().map(|method| &mut method.doubt));
         let memory = MEMORY_COUNT.min(YOUNG_MEMORY_SHARE * self.requests);
         let kept = (-(passed_ns as f32) / MEMORY_NS).exp();
-        shares.chain([&mut self.unfelt, &mut self.strays]).for_each(|it| it.fade_down_to(kept, memory));
+        shares.chain([&mut self.lost, &mut self.strays]).for_each(|it| it.fade_down_to(kept, memory));
         kept
     }
 
@@ -276,7 +261,7 @@ impl TrackRecord {
         }
     }
 
-    fn note(&mut self, fragment: &Fragment, has_turned_over: bool, prompt_ns: i64) {
+    fn note(&mut self, fragment: &Fragment, has_turned_over: bool) {
         let links = match fragment {
             Fragment::Request { request, calls, confidence } => {
                 let key = self.has_called.then_some(request.method);
@@ -286,23 +271,14 @@ impl TrackRecord {
                     self.settling.push_back((request.last_ns(), key));
                 }
                 method.doubt.add(1.0, 1.0 - confidence.get());
-                self.unfelt.add(1.0, 0.0);
+                self.lost.add(1.0, 0.0);
                 self.strays.add(1.0, 0.0);
                 self.requests += 1.0;
-                for (call, guess) in
-                    calls.iter().zip(guesses::among(request, calls, prompt_ns)).filter(|it| is_inferred(&it.0.span))
-                {
-                    let class = self.classes.entry(call.span.method).or_default();
-                    class.unprompted.add(1.0, f32::from(guess == Some(Guess::Unprompted)));
-                    if guess == Some(Guess::Unobserved) {
-                        self.strays.add(0.0, spoiled_by(call, SPOILED_PER_UNOBSERVED));
-                    }
-                }
                 &calls[..]
             }
             Fragment::Detached { call, .. } => {
-                if is_inferred(&call.span) && call.span.shares.is_none() {
-                    self.strays.add(0.0, spoiled_by(call, SPOILED_PER_DETACHED));
+                if is_guessed(&call.span) {
+                    self.strays.add(0.0, (SPOILED_PER_DETACHED * (1.0 - call.confidence.get())).min(1.0));
                 }
                 std::slice::from_ref(call)
             }
@@ -314,8 +290,7 @@ impl TrackRecord {
                 let lost = f32::from(is_lost) * if self.rounds <= FIRST_ROUNDS { FIRST_LOSS_WEIGHT } else { 1.0 };
                 class.lost.add(1.0, lost);
                 class.of_jobs.add(1.0, (!is_lost).into());
-                let unfelt = (class.lost.leaning_on(0.0, 4.0) / MISUNDERSTOOD_SHARE).clamp(UNFELT_SHARE_MIN, 1.0);
-                self.unfelt.add(0.0, lost * unfelt);
+                self.lost.add(0.0, lost);
                 &[]
             }
             Fragment::Lone { .. } | Fragment::Unmatched { .. } => &[],
@@ -328,23 +303,15 @@ impl TrackRecord {
         }
     }
 
-    fn bound_link(&self, call: &mut Call, guess: Option<Guess>) {
+    fn bound_link(&self, call: &mut Call) {
         let Some(class) = self.classes.get(&call.span.method).filter(|_| is_inferred(&call.span)) else { return };
         let [doubt, lost, of_jobs] = [class.doubt, class.lost, class.of_jobs].map(|share| share.leaning_on(0.0, 1.0));
         let factor = if call.span.shares.is_some() { SHARED_VALUE_FACTOR } else { 1.0 };
-        let of_guess = match guess {
-            Some(Guess::Unobserved) => UNOBSERVED_FACTOR * doubt,
-            Some(Guess::Unprompted) => {
-                let is_usual = class.unprompted.leaning_on(0.0, 2.0).powi(8);
-                UNPROMPTED_FACTOR * (doubt - UNPROMPTED_FREE_DOUBT).max(0.0) * is_usual
-            }
-            None => 0.0,
-        };
         let unadmitted = (lost + ADOPTED_MAX * of_jobs * of_jobs - 2.0 * doubt).max(0.0);
         lower(
             &mut call.confidence,
             DoubtCause::TrackRecord,
-            (factor * doubt).min(SHARED_DOUBT_MAX) + of_guess + factor * unadmitted,
+            (factor * doubt).min(SHARED_DOUBT_MAX) + factor * unadmitted,
         );
     }
 
@@ -357,7 +324,8 @@ impl TrackRecord {
         // As just after an agent's restart. Timing has had no practice, and no check, on such a process.
         let is_unlike_others =
             self.has_called && request.facts.start_lag_us.is_none() && probed.part > PROBED_SHARE_MIN * probed.all;
-        let settled = if is_unlike_others { 0.0 } else { settled };
+        let most = if self.rounds > FIRST_ROUNDS { settled } else { SETTLED_PER_ROUND * self.rounds as f32 };
+        let settled = if is_unlike_others { 0.0 } else { settled.min(most) };
         if settled < YOUNG_REQUESTS {
             let settled = if is_unlike_others || self.settled < 2 { NONE_SETTLED } else { settled.max(1.0) };
             confidence.cap(DoubtCause::FewRequests, 1.0 - YOUNG_DOUBTS[usize::from(!self.has_called)] / settled);

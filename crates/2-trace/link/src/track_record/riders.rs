@@ -1,13 +1,13 @@
 //! Calls that several requests wait for, as a batch or a shared fetch. Timing cannot tell which of them made one.
 
-use reqpath_records::{Call, DoubtCause, Fragment, MILLISECOND_NS, Name, Span};
+use reqpath_records::{Call, DoubtCause, Fragment, MILLISECOND_NS, Name};
 
-use super::{DOUBT_MAX, is_inferred};
+use super::{DOUBT_MAX, is_guessed};
 
 /// A response this soon after a reply was set off by it.
 const PROMPT_NS: i64 = 3 * MILLISECOND_NS;
 /// Only so many of the responses that follow a reply are tried.
-const NEIGHBOURS: usize = 4;
+const NEIGHBOURS: usize = 8;
 
 /// A request whose response none of its own calls set off.
 struct Rider {
@@ -27,7 +27,6 @@ fn sets_off(call: &Call, end_ns: i64) -> bool {
 
 impl Riders {
     pub fn doubt(&mut self, fragments: &mut [Fragment]) {
-        let is_guessed = |call: &Span| is_inferred(call) && call.shares.is_none();
         let has_guess = |it: &Fragment| it.spans().skip(1).last().is_some_and(is_guessed);
         if !fragments.iter().any(has_guess) {
             return self.0.clear();
@@ -48,8 +47,9 @@ impl Riders {
             let rides = |it: &&Rider| {
                 it.method == request.method && it.start_ns < call.span.start_ns && sets_off(call, it.end_ns)
             };
-            if let Some(rider) = after.iter().take(NEIGHBOURS).find(rides) {
-                places.extend(rider.place.into_iter().chain([place]));
+            let mut riders = after.iter().take(NEIGHBOURS).filter(rides).peekable();
+            if riders.peek().is_some() {
+                places.extend(riders.filter_map(|rider| rider.place).chain([place]));
                 call.confidence.cap(DoubtCause::Timing, 1.0 - DOUBT_MAX);
             }
         }

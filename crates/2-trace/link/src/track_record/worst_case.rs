@@ -3,10 +3,11 @@
 //! The other bounds spread such calls evenly. But they mostly stem from one method or one timer, and nothing tells which.
 //! So each method bears them all, and each link those of its class. Nothing falls below [`DOUBT_MAX`] by this.
 
-use reqpath_records::{Call, DoubtCause, Fragment, Kind, Name, Parentless, Rating, SpanId};
+use reqpath_records::{Call, DoubtCause, Fragment, Kind, Name, Parentless, Rating, Span, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{DOUBT_MAX, NAMES_MAX, SHARED_VALUE_FACTOR, is_inferred, is_unexplained, lower};
+use super::surplus::Method;
+use super::{DOUBT_MAX, NAMES_MAX, SHARED_VALUE_FACTOR, is_guessed, is_inferred, is_unexplained, lower};
 use crate::share::Share;
 use crate::window::Window;
 
@@ -18,26 +19,25 @@ const PRIOR_COUNT: f32 = 3.0;
 /// For each call of a class that is left alone, so many more may have been adopted.
 const ADOPTED_PER_STRAY: f32 = 2.0;
 /// Even a class's best links have its mean doubt beyond this, and twice if probes miss the class.
-const FREE_DOUBT: f32 = 0.01;
+const FREE_DOUBT: f32 = 0.015;
 /// A call that is likelier a job's counts as this part of one that is lacking.
 const UNPROVEN_WEIGHT: f32 = 0.3;
 /// Requests are known to use a class if it has so many links for each.
 const LINKS_PER_REQUEST_MIN: f32 = 0.1;
-/// A class that also comes after responses hides such calls among its links: this part of their share, and its strays beyond the second.
-const ADOPTED_PER_LATE: f32 = 0.3;
-const FREE_STRAYS: f32 = 0.05;
+/// A class with this share of late calls has lone ones that are late too.
 const LATE_SHARE_MIN: f32 = 0.02;
-/// Beyond this mean doubt a class is not understood, and the requests that lack its calls show no sign of it.
-const UNDERSTOOD_DOUBT_MAX: f32 = 0.2;
-/// Nor do they at any doubt, if this share of the class is lost. If probes miss it, its doubt is about half of its errors.
+/// Once this share of a class is lost, the requests that lack its wrongly linked calls show no sign of it.
+/// Nor do they if probes miss the class, and its doubt is then about half of its errors.
 const LOSING_SHARE: f32 = 0.04;
 const UNFELT_PER_UNOBSERVED: f32 = 2.0;
 /// No response bounds a detached call, so this share of such links may be another request's.
 const ADOPTED_PER_DETACHED: f32 = 0.03;
 /// A crowd always has calls that nobody has taken yet. Those beyond so many times the number that usually find one may be lost.
 const USUAL_FACTOR: f32 = 2.5;
+/// A class's first links show nothing usual, since a cold engine adopts calls that it will soon leave alone.
+const FIRST_LINKS: f32 = 30.0;
 /// A rarer method counts as this share of the requests. Else one lost call would make it unsure for minutes.
-const METHOD_SHARE_MIN: f32 = 0.15;
+const METHOD_SHARE_MIN: f32 = 0.3;
 /// So many lacking calls tell of no pattern, and so much for each request is left to the other bounds.
 const FREE_CALLS: f32 = 2.0;
 const FREE_PER_REQUEST: f32 = 0.02;
@@ -49,6 +49,10 @@ const STRAYS_PER_JOB_MAX: f32 = 0.5;
 /// So it is if many links of its class are in doubt, since a request's call may have taken the tick's place.
 const ALIBI_DOUBT_MAX: f32 = 0.02;
 const ALIBI_PRIOR_LINKS: f32 = 30.0;
+/// For each call that is seen to be a surplus, another may fill a gap or push a request's own call out.
+const LACKING_PER_SURPLUS: f32 = 1.5;
+/// Its own link bears this part of the chance that it is another's, which leaves it unsure if its method seldom makes it.
+const DOUBT_PER_SURPLUS: f32 = 0.3;
 const FAILED_MAX: usize = 4096;
 
 #[derive(Default)]
@@ -67,6 +71,9 @@ struct Class {
     objections: Share,
     /// All that it has had.
     links: f32,
+    lone_calls: f32,
+    /// Those that nobody has taken yet.
+    loose: f32,
     /// Its inferred calls in the request at hand.
     run: u32,
 }
@@ -105,11 +112,10 @@ impl Class {
 
     /// That some other request lacks an inferred link's call, and has no doubt for it.
     fn adopted(&self, escapes_probes: bool) -> f32 {
-        let [doubt, late, lost] = [self.doubt, self.late, self.lost].map(|it| it.leaning_on(0.0, PRIOR_COUNT));
-        let of_strays = if self.is_often_late() { (lost - FREE_STRAYS).max(0.0) } else { 0.0 };
+        let [doubt, lost] = [self.doubt, self.lost].map(|it| it.leaning_on(0.0, PRIOR_COUNT));
         let unfelt =
             if escapes_probes && !self.is_observed { UNFELT_PER_UNOBSERVED } else { (lost / LOSING_SHARE).min(1.0) };
-        ADOPTED_PER_LATE * late + of_strays + (unfelt * doubt).max(doubt - UNDERSTOOD_DOUBT_MAX)
+        unfelt * doubt
     }
 
     /// How far requests are known to make such calls. A job's few adopted ones do not show that.
@@ -126,9 +132,10 @@ impl Class {
             && self.objections.part <= FIRST_STRAYS + STRAYS_PER_JOB_MAX * (self.objections.all - self.objections.part)
     }
 
-    /// That a call which nobody has taken yet is a request's.
+    /// That a call which nobody has taken yet is a request's. `lone` weighs unproven ones, but only once they have left.
     fn stray_chance(&self) -> f32 {
-        (self.lost.part + 1.0) / (self.strays.part + self.of_jobs.part + 1.0)
+        let unweighed = self.loose / (self.loose + self.lone_calls);
+        (self.lost.part.max(unweighed * self.strays.part) + 1.0) / (self.strays.part + self.of_jobs.part + 1.0)
     }
 }
 
@@ -137,8 +144,10 @@ pub struct WorstCase {
     classes: FxHashMap<Name, Class>,
     /// The requests, and the calls that some of them may lack.
     lacking: Share,
+    /// The calls that others may have taken from them.
+    surplus: f32,
     /// Each one's part of those requests.
-    methods: FxHashMap<Name, f32>,
+    methods: FxHashMap<Name, Method>,
     is_probed: bool,
     /// The latest requests that failed. A call that outlives one is cut off, and shows no habit of late calls.
     failed: FxHashSet<SpanId>,
@@ -162,11 +171,22 @@ impl WorstCase {
             match fragment {
                 Fragment::Request { request, calls, confidence } => {
                     self.bound_links(calls, *confidence);
-                    let requests = self.methods[&request.method].max(METHOD_SHARE_MIN * self.lacking.all);
-                    let lacks = (self.lacking.part + undecided - FREE_CALLS) / (requests + PRIOR_COUNT);
+                    let (method, least) = (&self.methods[&request.method], METHOD_SHARE_MIN * self.lacking.all);
+                    let each =
+                        |calls: f32, requests: f32| (calls - FREE_CALLS).max(0.0) / (requests.max(least) + PRIOR_COUNT);
+                    let lacks = each(self.lacking.part + undecided, method.requests)
+                        + LACKING_PER_SURPLUS * each(self.surplus, method.alike(calls));
+                    for (place, chance) in Vec::from_iter(method.surplus(calls)) {
+                        lower(&mut calls[place].confidence, DoubtCause::TrackRecord, DOUBT_PER_SURPLUS * chance);
+                    }
                     lower(confidence, DoubtCause::LoneCalls, lacks - FREE_PER_REQUEST);
                 }
-                Fragment::Detached { call, .. } => self.bound_links(std::slice::from_mut(call), Rating::CERTAIN),
+                Fragment::Detached { call, cause, .. } => {
+                    self.bound_links(std::slice::from_mut(call), Rating::CERTAIN);
+                    if is_guessed(&call.span) && !self.failed.contains(cause) {
+                        lower(&mut call.confidence, DoubtCause::LateCalls, ADOPTED_PER_DETACHED);
+                    }
+                }
                 Fragment::Lone { call, why: why @ Parentless::Background } if is_unexplained(call) => {
                     if call.facts.observed_as.is_none() && !self.classes[&call.method].trusts_alibis() {
                         *why = Parentless::Unproven;
@@ -183,10 +203,14 @@ impl WorstCase {
         let linked = window.fragments[first..].iter().filter(|it| !matches!(it, Fragment::Lone { .. }));
         let linked = linked.flat_map(Fragment::spans).take(if earlier.is_empty() { 0 } else { usize::MAX });
         self.found.fade(kept);
-        self.found.add(1.0, linked.filter_map(|span| earlier.get(&span.id)).sum());
+        let is_known = |span: &Span| self.classes.get(&span.method).is_some_and(|class| class.links >= FIRST_LINKS);
+        self.found.add(1.0, linked.filter_map(|span| earlier.get(&span.id).filter(|_| is_known(span))).sum());
+        let calls = Vec::from_iter(window.loose_calls(now_ns).filter(|call| is_unexplained(call)));
+        self.classes.values_mut().for_each(|class| class.loose = 0.0);
+        calls.iter().for_each(|call| self.classes.entry(call.method).or_default().loose += 1.0);
         let mut loose = 0.0;
-        for call in window.loose_calls(now_ns).filter(|call| is_unexplained(call)) {
-            let chance = self.classes.get(&call.method).map_or(1.0, Class::stray_chance);
+        for call in calls {
+            let chance = self.classes[&call.method].stray_chance();
             self.loose.insert(call.id, chance + earlier.get(&call.id).unwrap_or(&0.0));
             loose += chance;
         }
@@ -208,7 +232,8 @@ impl WorstCase {
         shares.for_each(|share| share.fade_down_to(kept, memory));
         let kept = kept.max(memory / self.lacking.all).min(1.0);
         self.lacking.fade(kept);
-        self.methods.values_mut().for_each(|requests| *requests *= kept);
+        self.surplus *= kept;
+        self.methods.values_mut().for_each(|method| method.fade(kept));
     }
 
     fn note(&mut self, fragment: &Fragment) {
@@ -216,7 +241,9 @@ impl WorstCase {
             Fragment::Request { request, calls, .. } => {
                 self.lacking.add(1.0, 0.0);
                 self.requests += 1.0;
-                *self.methods.entry(request.method).or_default() += 1.0;
+                let method = self.methods.entry(request.method).or_default();
+                method.note(calls);
+                self.surplus += method.surplus(calls).map(|it| it.1).fold(0.0, f32::max);
                 for call in calls {
                     let class = self.classes.entry(call.span.method).or_default();
                     class.note_link(call, false);
@@ -229,12 +256,13 @@ impl WorstCase {
             Fragment::Detached { call, cause, .. } => {
                 let is_late = !self.failed.contains(cause);
                 self.classes.entry(call.span.method).or_default().note_link(call, is_late);
-                if is_late && is_inferred(&call.span) && call.span.shares.is_none() {
+                if is_late && is_guessed(&call.span) {
                     self.lacking.add(0.0, ADOPTED_PER_DETACHED);
                 }
             }
             Fragment::Lone { call, why } if !call.is_blind_mark() => {
                 let class = self.classes.entry(call.method).or_default();
+                class.lone_calls += 1.0;
                 let of_requests = class.of_requests(self.requests);
                 let lost = match why {
                     Parentless::NotFound => 1.0,
@@ -244,9 +272,8 @@ impl WorstCase {
                 };
                 let is_stray = matches!(why, Parentless::NotFound | Parentless::Unproven);
                 class.note([is_stray, *why == Parentless::Background, false], lost);
-                // A class that no request has made is weighed by `lone`, which knows of its idle periods and first
-                // ticks.
-                self.lacking.add(0.0, lost * of_requests);
+                // `lone` weighs the unproven calls of a class that no request has made, as it knows of idle periods and first ticks.
+                self.lacking.add(0.0, if *why == Parentless::NotFound { lost } else { lost * of_requests });
             }
             Fragment::Lone { .. } | Fragment::Unmatched { .. } => {}
         }

@@ -24,6 +24,12 @@ const UNEVEN_SEEDS: [u64; 20] = [
     5002, 5019, 5039, 5050, 5060, 5115, 9054, 9101, 9191, 9365, 9420, 9446, 9596, 9710, 9920, 9941, 20165, 21159,
     22097, 22203,
 ];
+/// Requests take others' calls as a surplus, a job's rate hides their lone calls, they trade a run of calls, or a few
+/// of their late calls are lost or still undecided.
+const UNFELT_SEEDS: [u64; 20] = [
+    71047, 71316, 72549, 100056, 100995, 101183, 71770, 100332, 102062, 104492, 22042, 102226, 102545, 104862, 201226,
+    301901, 302185, 401746, 401786, 502011,
+];
 const REQUESTS_MAX: f64 = 3000.0;
 
 fn log_uniform(rng: &mut StdRng, range: Range<f64>) -> f64 {
@@ -269,6 +275,12 @@ fn no_drawn_process_is_over_rated_and_most_that_is_right_is_sure() {
 fn adopted_timers_and_calls_that_probes_miss_are_not_over_rated() {
     let faults: Vec<String> =
         HARD_SEEDS.into_par_iter().chain(UNEVEN_SEEDS).flat_map(|seed| judge(seed).faults).collect();
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+#[test]
+fn errors_that_leave_no_sign_in_their_requests_are_not_over_rated() {
+    let faults: Vec<String> = UNFELT_SEEDS.into_par_iter().flat_map(|seed| judge(seed).faults).collect();
     assert!(faults.is_empty(), "{}", faults.join("\n"));
 }
 
