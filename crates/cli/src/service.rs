@@ -66,6 +66,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         rows.iter().take(args.limit).for_each(|row| page.row(cells(row)));
         page.note_more(rows.len() + left_out, args.limit.min(rows.len()));
     }
+    if !service.strains.is_empty() {
+        page.line("");
+        page.row(["STRAINED INSTANCE", "STARTS", "SHARE OF ITS REQUESTS"]);
+    }
+    for it in service.strains.into_iter().take(args.limit) {
+        let shares = it.shares.iter().map(|(word, &share)| format!("{} {}", word.replace('_', " "), percent(share)));
+        page.row([format!("{} on {}", it.instance, it.host), it.starts.to_string(), Vec::from_iter(shares).join(", ")]);
+    }
     if !service.statements.is_empty() {
         page.line("");
         page.row(["SAMPLED", "MEAN", "SLOWEST IN", "STATEMENT"]);

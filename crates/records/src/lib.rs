@@ -8,6 +8,7 @@ mod codec;
 mod coverage;
 mod facts;
 pub mod files;
+mod flags;
 mod fragment;
 mod hash_key;
 mod idle_period;
@@ -24,6 +25,7 @@ mod served;
 mod shipment;
 mod span;
 pub mod status;
+mod strain;
 mod stuck;
 mod text;
 mod trace;
@@ -47,6 +49,7 @@ pub use codec::{
 };
 pub use coverage::{Coverage, Loss, Process};
 pub use facts::{Facts, Fingerprint, Form, Ids};
+pub use flags::Flags;
 pub use fragment::{
     Announced, Call, Exactness, FormerClock, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp,
 };
@@ -63,6 +66,7 @@ pub use shipment::{
     Shipment, StreamId, StreamReport, Unsent,
 };
 pub use span::{Endpoint, Kind, Span, SpanId};
+pub use strain::{Strain, Strains};
 pub use stuck::Stuck;
 pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};
 pub use trace_context::TraceContext;

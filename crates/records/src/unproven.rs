@@ -1,74 +1,23 @@
 //! What a span states without proof, and how likely an agent's guess is.
 
-use std::ops::{BitOr, BitOrAssign};
-
 use serde::{Deserialize, Serialize};
 
 use crate::Claim;
+use crate::flags::{Flag, Flags};
 
 /// The claims of a span that are only the likelier reading. Sums count them as they stand, but nothing is sure by them.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "Vec<Claim>", into = "Vec<Claim>")]
-pub struct Unproven(pub(crate) u8);
+pub type Unproven = Flags<Claim>;
 
 impl Unproven {
-    pub const NONE: Self = Unproven(0);
-    pub const END: Self = Self::of(Claim::End);
-    pub const OUTCOME: Self = Self::of(Claim::Outcome);
-    pub const OWNER: Self = Self::of(Claim::Owner);
-    pub const PAIRING: Self = Self::of(Claim::Pairing);
-
-    const fn of(claim: Claim) -> Self {
-        Unproven(1 << claim as u8)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0 == 0
-    }
-
-    /// Whether the two have a claim in common.
-    pub fn intersects(self, other: Self) -> bool {
-        self.0 & other.0 != 0
-    }
-
-    pub fn without(self, other: Self) -> Self {
-        Unproven(self.0 & !other.0)
-    }
-
-    pub fn claims(self) -> impl Iterator<Item = Claim> {
-        (0..u8::BITS as u8).filter(move |code| self.0 >> code & 1 == 1).map(Claim::from)
-    }
+    pub const END: Self = Self::of_bits(1 << Claim::End as u8);
+    pub const OUTCOME: Self = Self::of_bits(1 << Claim::Outcome as u8);
+    pub const OWNER: Self = Self::of_bits(1 << Claim::Owner as u8);
+    pub const PAIRING: Self = Self::of_bits(1 << Claim::Pairing as u8);
 }
 
-impl BitOr for Unproven {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Unproven(self.0 | other.0)
-    }
-}
-
-impl BitOrAssign for Unproven {
-    fn bitor_assign(&mut self, other: Self) {
-        self.0 |= other.0;
-    }
-}
-
-impl From<Vec<Claim>> for Unproven {
-    fn from(claims: Vec<Claim>) -> Self {
-        claims.into_iter().map(Unproven::of).fold(Unproven::NONE, BitOr::bitor)
-    }
-}
-
-impl From<Unproven> for Vec<Claim> {
-    fn from(unproven: Unproven) -> Self {
-        unproven.claims().collect()
-    }
-}
-
-impl std::fmt::Debug for Unproven {
-    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        out.debug_set().entries(self.claims()).finish()
+impl Flag for Claim {
+    fn code(self) -> u8 {
+        self as u8
     }
 }
 

@@ -36,6 +36,7 @@ prop_compose! {
             unproven: Vec::from_iter([protocol, exchange].into_iter().flatten().map(Into::into)).into(),
             start_lag_us, end_lag_us, made_lag_us: end_lag_us.xor(start_lag_us), ids: ids.try_into().unwrap(),
             labels: statement.and_then(|it| reqpath_records::Labels::new([("version", it.as_str())])),
+            strain: Vec::from_iter(observed.map(|it| reqpath_records::Strain::from(it as u8 % 7))).into(),
             key_check: observed.and_then(|it| std::num::NonZeroU32::new(it as u32)), process_age_s: end_lag_us.map(|it| it as u32),
             message_key: message_key.map(Fingerprint::of), destination: observed.xor(message_key).map(Fingerprint::of),
             trace_context: reqpath_records::TraceContext::new(

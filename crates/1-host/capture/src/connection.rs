@@ -19,6 +19,8 @@ const IDLE_NS_MAX: i64 = 3 * 3600 * SECOND_NS;
 const PROVISIONAL_OWNERS_NS: i64 = SECOND_NS;
 /// A first SYN is repeated after a second, on a timer that may be late by an eighth.
 const REPEAT_NS_MIN: i64 = 500 * MILLISECOND_NS;
+/// Half of Linux's shortest time-out.
+const RETRANSMITTED_AFTER_NS: i64 = reqpath_records::SECOND_NS / 10;
 const REPEAT_NS_MAX: i64 = 1200 * MILLISECOND_NS;
 /// Linux first repeats data after this long. From then on it sends nothing else, not even a FIN, until it hears back.
 const FIRST_TIMEOUT_NS: i64 = 200 * MILLISECOND_NS;
@@ -64,6 +66,9 @@ pub(crate) struct Connection {
     read_ns: i64,
     /// Packets have shown it, and not only probes.
     pub is_captured: bool,
+    /// When either end last sent data or a SYN, and when that last was a repeat after a time-out.
+    sent_ns: i64,
+    pub retransmitted_ns: i64,
     /// Up to this time its server is known to have sent nothing that was missed unnoticed.
     pub confirmed_ns: i64,
     pub copies: Copies,
@@ -128,6 +133,8 @@ impl Connection {
             active_ns: first.time_ns,
             read_ns: first.time_ns,
             is_captured: false,
+            sent_ns: i64::MAX,
+            retransmitted_ns: i64::MIN,
             confirmed_ns: first.time_ns,
             copies: Copies::default(),
             sockets: [None; 2],
@@ -363,12 +370,23 @@ impl Connection {
         owners.client.or(owners.server).is_some()
     }
 
+    /// A packet's copies, and a fast retransmission, come too soon to count. A keep-alive may repeat one byte.
+    fn note_retransmission(&mut self, segment: &Segment, sender: Side) {
+        if segment.syn || segment.wire_bytes() > 1 && !segment.reset {
+            let quiet_ns = segment.time_ns.saturating_sub(std::mem::replace(&mut self.sent_ns, segment.time_ns));
+            if quiet_ns >= RETRANSMITTED_AFTER_NS && self.directions[sender as usize].is_beyond(segment.seq) {
+                self.retransmitted_ns = segment.time_ns;
+            }
+        }
+    }
+
     pub fn handle(&mut self, segment: &Segment, sender: Side, identity: &mut dyn Identity, harvest: &mut Harvest) {
         if self.clears_earlier_connection(segment, sender) {
             return;
         }
         self.active_ns = segment.time_ns;
         self.is_captured |= segment.window.is_some();
+        self.note_retransmission(segment, sender);
         if let Phase::Connecting { since_ns, .. } = self.phase {
             if segment.syn || segment.reset || segment.icmp_error.is_some() {
                 self.confirm(segment.time_ns);

@@ -11,7 +11,9 @@ mod tests;
 use foldhash::{HashMap, HashSet};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use reqpath_records::{Blindness, Breakdown, Endpoint, Exchange, Facts, Kind, MILLISECOND_NS, Span, Unproven};
+use reqpath_records::{
+    Blindness, Breakdown, Endpoint, Exchange, Facts, Kind, MILLISECOND_NS, Span, Strain, Strains, Unproven,
+};
 use reqpath_wire::{Call, Ending, Findings, LateOutcome, Losses, Names, SLOW_CONNECT_NS, Side, UNDECIDED_NS_MAX};
 
 use self::events::{CLOCK_ERROR_NS, FORESIGHT_NS};
@@ -621,6 +623,9 @@ fn spans_of(call: &Call, connection: &Connection, owners: Owners, first_id: u64)
     let real_peer = |side: Side| Some(views[side.other() as usize][0]).filter(|real| *real != views[side as usize][1]);
     let span = |instance, kind, side: Side| {
         let mut span = span_of(call, instance, kind, views[side as usize], first_id);
+        if connection.retransmitted_ns > call.start_ns {
+            span.facts.strain = Strains::of(Strain::Retransmitted);
+        }
         (span.thread, span.end_thread, span.facts.real_peer) = (worker(kind), worker(kind), real_peer(side));
         span
     };

@@ -4,8 +4,9 @@ use std::hash::BuildHasher;
 use std::num::NonZeroU32;
 
 use super::{Facts, Intern};
+use crate::flags::{Flag, Flags};
 use crate::wire::{Reader, Writer};
-use crate::{Chance, DecodeError, Endpoint, Exchange, Kin, Labels, Name, Outcome, Protocol, Rule, Unproven};
+use crate::{Chance, DecodeError, Endpoint, Exchange, Kin, Labels, Name, Outcome, Protocol, Rule, Strains, Unproven};
 
 /// The value of a field that has few, which formats keep in a dictionary.
 trait Repeats: Copy {
@@ -72,7 +73,7 @@ impl Repeats for Chance {
     }
 }
 
-impl Repeats for Unproven {
+impl<Word: Flag> Repeats for Flags<Word> {
     #[inline(always)]
     fn write_section(self, tag: usize, out: &mut Writer) {
         if !self.is_empty() {
@@ -82,7 +83,7 @@ impl Repeats for Unproven {
 
     #[inline(always)]
     fn read(input: &mut Reader, _: Intern) -> Result<Self, DecodeError> {
-        Ok(Unproven(input.take(1)?[0]))
+        Ok(Flags::of_bits(input.take(1)?[0]))
     }
 
     #[inline(always)]
@@ -209,4 +210,5 @@ repeating! {
     8 => observed_chance: Option<Chance>,
     9 => unproven: Unproven,
     10 => key_check: Option<NonZeroU32>,
+    11 => strain: Strains,
 }

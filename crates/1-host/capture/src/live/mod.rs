@@ -31,6 +31,7 @@ mod runtimes;
 mod servers;
 mod sockets;
 mod solicitations;
+mod strain;
 mod tls;
 mod unix_peers;
 mod unix_streams;
@@ -57,6 +58,7 @@ use self::polling::Polling;
 use self::probing::Probing;
 use self::ring::{BLOCK_TIMEOUT_MS, Ring};
 use self::solicitations::Solicitations;
+use self::strain::StrainMeter;
 use crate::packet::Packet;
 use crate::tracker::Tracker;
 use crate::{BATCH_NS, Options, Report};
@@ -117,6 +119,7 @@ pub struct Capture {
     solicitations: Solicitations,
     sockets: Sockets,
     evidence: Evidence,
+    strain: StrainMeter,
     tracker: Tracker<HostOwners>,
     clock: SteadyClock,
     restamper: Restamper,
@@ -162,6 +165,7 @@ impl Capture {
             solicitations: Solicitations::default(),
             sockets,
             evidence,
+            strain: StrainMeter::default(),
             tracker,
             clock,
             restamper: Restamper::default(),
@@ -367,6 +371,7 @@ impl Capture {
         self.evidence
             .ages
             .add_to(&mut report.batch.spans, [now_ns, uptime_ns], |it| self.tracker.identity.started_ns(it));
+        self.strain.add_to(&mut report.batch.spans, now_ns, |it| self.tracker.identity.eldest(it));
         report.gap = std::mem::take(&mut self.has_dropped).then_some(CaptureGap { from_ns, until_ns });
         self.reported_ns = until_ns;
         Ok(report)

@@ -193,6 +193,10 @@ impl HostOwners {
         self.state.lock().census.programs.started_ns(instance)
     }
 
+    pub fn eldest(&self, instance: Instance) -> Option<i32> {
+        self.state.lock().census.programs.eldest(instance)
+    }
+
     pub fn holder_of(&self, socket: u64) -> Option<Instance> {
         self.state.lock().census.socket_holder(socket, RESERVE)?.program.instance()
     }

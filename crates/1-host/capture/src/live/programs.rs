@@ -99,6 +99,10 @@ impl Programs {
         self.labelling.of(instance, &mut self.names)
     }
 
+    pub fn eldest(&self, instance: Instance) -> Option<i32> {
+        self.eldest.get(&instance).map(|&(pid, _)| pid)
+    }
+
     /// Since the machine's boot.
     pub fn started_ns(&self, instance: Instance) -> Option<i64> {
         self.eldest.get(&instance).map(|&(_, started_ns)| started_ns)

@@ -68,6 +68,9 @@ pub struct Finding {
     /// The culprit's release that came within ten minutes before the trouble.
     #[serde(default)]
     pub release: Option<super::Release>,
+    /// The sentence of `detail` that says what strained the harmed instances, if something did that came with the harm.
+    #[serde(default)]
+    pub strain: Option<String>,
 }
 
 /// One party of a verdict, with what it takes to tell an incident from a hiccup.
@@ -373,6 +376,7 @@ impl Grounds<'_> {
             place: Some(place),
             confined_to: None,
             release: None,
+            strain: None,
         }
     }
 
@@ -490,6 +494,7 @@ impl Grounds<'_> {
             example: None,
             confined_to: None,
             release: None,
+            strain: None,
         }
     }
 }

@@ -36,6 +36,7 @@ mod search;
 mod selection;
 mod service;
 mod statements;
+mod strain;
 mod tally;
 mod trace;
 mod tree;

@@ -228,6 +228,11 @@ pub async fn overview_of(sources: &Sources, query: OverviewQuery, asker: Asker) 
     }
     finding.example = example.or(finding.example);
     finding.confine(sources, &verdict, &evidence_loader, watched, &scope).await?;
+    if let Some(harm) = &verdict.headline {
+        // The verdict is worth giving without it.
+        finding.strain = sources.strain_sentence(harm, &evidence_loader).await.unwrap_or_default();
+        finding.detail.extend(finding.strain.iter().map(|sentence| format!(" {sentence}")));
+    }
     let is_blind = grounds.missing().is_some();
     let mut suspects = if asker == Asker::Reader { Vec::new() } else { grounds.suspects() };
     suspects.iter_mut().take(1).for_each(|first| first.finding = finding.clone());

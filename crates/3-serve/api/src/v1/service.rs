@@ -14,6 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::against::{Against, View};
 use super::statements::Statement;
+use super::strain::InstanceStrain;
 use super::tally::{Traffic, USUAL_PERIOD, cut, seconds_covered, whole};
 use super::{Coverage, Label, Release};
 use crate::problem::{Answer, Path, Problem, Query};
@@ -68,6 +69,9 @@ pub struct ServicePage {
     pub calls: ServiceRows,
     /// The queries that it sent or was sent, those that took most time first.
     pub statements: Vec<Statement>,
+    /// The instances that were short of CPU, memory or I/O, lost packets, or started.
+    #[serde(default)]
+    pub strains: Vec<InstanceStrain>,
     /// Only if it was asked for.
     pub against: Option<Against>,
     pub coverage: Coverage,
@@ -220,7 +224,11 @@ pub(super) async fn service(
     let indexed = if by_callers { callers.first().filter(|_| callers.len() == 1).map(Name::to_string) } else { None };
     let indexed = indexed.or((!by_callers || callers.is_empty()).then(|| name.clone()));
     let is_counted = |site: &Site| site.service.as_str() == name || is_inbound(site);
-    // The page is worth showing without them.
+    // The page is worth showing without these two.
+    let strains = match Name::existing(&name).filter(|_| !by_callers) {
+        Some(service) => sources.strains(service, &labels, period, &unread).await.unwrap_or_default(),
+        None => Vec::new(),
+    };
     let statements = sources.statements(indexed, labels, period, is_counted, &unread).await.unwrap_or_default();
     let mut coverage = status_snapshot.coverage(asked, Some(&rollup), &unread);
     coverage.partial_because.extend(sources.removals(status_snapshot.now_ns).of_rollups(asked));
@@ -240,6 +248,7 @@ pub(super) async fn service(
         callees: lengths.rows(by(&|site| Some((callee(site)?, None)))),
         calls: lengths.rows(by(&|site| Some((callee(site)?, Some(site.method.to_string()))))),
         statements,
+        strains,
         against,
         coverage,
     }))

@@ -25,6 +25,7 @@ mod route;
 mod scene;
 mod shares;
 mod status;
+mod strain;
 mod support;
 mod tempo;
 mod traceql;

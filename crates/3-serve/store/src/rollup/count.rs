@@ -266,10 +266,14 @@ impl<'a> Counter<'a> {
                 let cell = self.tallies.cell(group, member);
                 self.tallies.count_one(cell, failed, has_end.then_some(row.last_ns.saturating_sub(row.start_ns)));
             }
-            let Some(version) = version else { continue };
+            if version.is_none() && !has_process_age {
+                continue;
+            }
             let group = *versions.get_or_insert_with(|| self.tallies.group(Group::for_all(Detail::Versions, summary)));
-            let cell = self.tallies.cell(group, version);
-            self.tallies.at(cell).count += 1;
+            if let Some(version) = version {
+                let cell = self.tallies.cell(group, version);
+                self.tallies.at(cell).count += 1;
+            }
             if let Some(span) = has_process_age.then(|| self.table.span(row).span)
                 && let Some(age_s) = span.facts.process_age_s
             {

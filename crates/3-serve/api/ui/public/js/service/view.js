@@ -11,6 +11,7 @@ import { seriesChart, sparkline } from "../widgets/series.js";
 import { didYouMean, labelNotice, nearNames } from "../widgets/suggestions.js";
 import { figure, table } from "../widgets/table.js";
 import { failedShare, failureTone, refusalsChip, statusChips, TRAFFIC_COLUMNS } from "../widgets/traffic.js";
+import { strainCard } from "./strain.js";
 
 /** @typedef {import("schema").ServicePage} ServicePage */
 /** @typedef {import("schema").ServiceRow} Row */
@@ -115,6 +116,7 @@ export async function serviceView({ query }) {
       : notice("muted", "It served no request.", "It only makes calls."),
     againstCards(page.against),
     h("div", { class: "columns wide" }, cards),
+    strainCard(page.strains ?? []),
     page.statements.length > 0 && statementsCard(page),
   );
 }
