@@ -156,6 +156,9 @@ enum Action {
     /// Roll rules out to the agents, with no restart
     #[command(subcommand)]
     Rules(crate::cluster_rules::Action),
+    /// Issue, list and withdraw tokens for single people and tools
+    #[command(subcommand)]
+    Tokens(crate::cluster_tokens::Action),
     /// Give each span a link to its logs
     LinkLogs {
         /// In it, {service}, {host}, {instance}, {pod}, {namespace}, {label.KEY}, {trace_id}, {from}, {until}, {from_ms} and
@@ -254,6 +257,7 @@ pub async fn run(args: Args) -> Result<()> {
             )
         }
         Action::Rules(action) => return crate::cluster_rules::run(action).await,
+        Action::Tokens(action) => return crate::cluster_tokens::run(action).await,
         Action::Drain(on) => (on.remote, Order::Drain { node: NodeId(on.node) }),
         Action::Resume(on) => (on.remote, Order::Resume { node: NodeId(on.node) }),
         Action::Remove { on, force } => (on.remote, Order::Remove { node: NodeId(on.node), force }),
@@ -301,7 +305,7 @@ pub async fn run(args: Args) -> Result<()> {
         Outcome::Exists => println!("{FOUNDED_ALREADY}"),
         Outcome::Done if matches!(order, Order::Found) => await_service(&remote).await?,
         Outcome::Done if matches!(order, Order::FinishUpgrade) => confirm_level(&remote).await?,
-        Outcome::Done | Outcome::Draining { .. } => {}
+        Outcome::Done | Outcome::Draining { .. } | Outcome::Tokens { .. } => {}
     }
     println!("Done.");
     Ok(())

@@ -23,14 +23,17 @@ impl Credentials {
         Ok(credentials.map_or_else(machine_hash_key, |credentials| credentials.hash_key()))
     }
 
-    /// A token is never sent in the clear, so plain addresses get a client without one.
+    /// A token is never sent in the clear, so plain addresses get none.
+    pub fn load_for(&self, urls: &Urls) -> Result<Option<ClientCredentials>> {
+        let Some(secured) = urls.as_slice().iter().find(|url| url.starts_with("https:")) else { return Ok(None) };
+        let needed = || format!("{secured} needs credentials: pass --credentials FILE, or set REQPATH_CREDENTIALS");
+        ClientCredentials::load(self.credentials.as_ref().with_context(needed)?).map(Some)
+    }
+
     pub fn client_for(&self, urls: &Urls) -> Result<reqwest::Client> {
-        let Some(secured) = urls.as_slice().iter().find(|url| url.starts_with("https:")) else {
+        let Some((credentials, path)) = self.load_for(urls)?.zip(self.credentials.as_ref()) else {
             return Ok(http_client()?);
         };
-        let needed = || format!("{secured} needs credentials: pass --credentials FILE, or set REQPATH_CREDENTIALS");
-        let path = self.credentials.as_ref().with_context(needed)?;
-        let client = http_client_with(&ClientCredentials::load(path)?).map_err(anyhow::Error::from_boxed);
-        client.with_context(|| path.display().to_string())
+        http_client_with(&credentials).map_err(anyhow::Error::from_boxed).with_context(|| path.display().to_string())
     }
 }

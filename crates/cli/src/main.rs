@@ -11,6 +11,7 @@ mod backup;
 mod bench;
 mod cluster;
 mod cluster_rules;
+mod cluster_tokens;
 mod compare;
 mod completions;
 mod credentials;

@@ -9,7 +9,7 @@ pub struct Remote {
     #[arg(long, value_name = "URLS", env = "REQPATH_FROM", default_value = "http://127.0.0.1:7700")]
     pub from: Urls,
     #[command(flatten)]
-    credentials: crate::credentials::Credentials,
+    pub credentials: crate::credentials::Credentials,
 }
 
 impl Remote {

@@ -32,6 +32,8 @@ pub struct Config {
     pub origin: Option<u32>,
     /// The node's credentials, relative to the file. Without them it listens only on loopback.
     pub credentials: Option<PathBuf>,
+    /// Where it logs who asked for what, relative to the file.
+    pub access_log: Option<PathBuf>,
     /// Nodes that can fail together, such as those in one rack or availability zone, give the same name.
     pub zone: Option<Name>,
     /// The node only votes. It stores no spans and does no work on them.
@@ -57,6 +59,7 @@ impl Config {
             founders,
             origin: None,
             credentials: None,
+            access_log: None,
             zone: None,
             witness: false,
             memory: None,
@@ -75,6 +78,7 @@ impl Config {
             let folder = path.parent().unwrap_or(Path::new(""));
             config.data = folder.join(config.data);
             config.credentials = config.credentials.map(|file| folder.join(file));
+            config.access_log = config.access_log.map(|file| folder.join(file));
             if let Some(s3) = &mut config.blobs.s3 {
                 s3.ca_file = s3.ca_file.take().map(|file| folder.join(file));
             }

@@ -13,7 +13,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use reqpath_access::{KeySource, Keys, MachineKeys, READY_PATH, Server, otlp};
+use reqpath_access::{AccessLog, KeySource, Keys, MachineKeys, READY_PATH, Server, otlp};
 use reqpath_api::{HashKeys, Problem};
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
@@ -56,7 +56,8 @@ pub async fn serve(mut config: Config, founding: Founding, kubernetes: Option<(A
     let kubernetes = kubernetes.map(|(api, _)| api);
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
     let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
-    let server = Server::bind(&config.listen, keys.clone()).await?;
+    let mut server = Server::bind(&config.listen, keys.clone()).await?;
+    server.log = config.access_log.clone().map(AccessLog::open).transpose().context("cannot open `access_log`")?;
     let keys = match keys {
         Some(keys) => KeySource::Credentials(keys),
         None => KeySource::Machine(MachineKeys::present().remembered(&disk).await),
@@ -65,6 +66,7 @@ pub async fn serve(mut config: Config, founding: Founding, kubernetes: Option<(A
     let disk = Arc::new(disk);
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: disk.clone() };
     let catalog = Node::open_catalog(&platform, &config);
+    server.find_token = Some(crate::tokens::finder(catalog.clone()));
     let transfers = Arc::new(Transfers::new(catalog.clone(), &config));
     let front =
         Arc::new(Front { catalog: catalog.clone(), transfers: transfers.clone(), keys, started: OnceLock::new() });

@@ -13,8 +13,10 @@ mod membership;
 mod name_files;
 mod node;
 pub mod operator;
+mod tokens;
 
 pub use config::Config;
 pub use founding::Founding;
 pub use http::{Restart, serve};
 pub use node::Node;
+pub use tokens::{ListedToken, TokenOrder};

@@ -6,9 +6,9 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use ipnet::IpNet;
-use reqpath_access::{KeySource, Vault};
+use reqpath_access::{Caller, KeySource, OrderName, Vault};
 use reqpath_catalog::{
     AlertingCommand, Catalog, Command, ProposeError, RaiseError, Receiver, Rejection, Reply, RetentionOrder,
     SettingsCommand, State as Cluster,
@@ -23,6 +23,7 @@ use tokio::time::timeout;
 
 use crate::http::unavailable;
 use crate::membership::{forget_departed_nodes, is_drained, obstacle_to_draining};
+use crate::tokens::{self, ListedToken, TokenOrder};
 
 /// Takes an [`Order`] as JSON and answers with an [`Outcome`].
 pub const PATH: &str = "/api/operator";
@@ -91,9 +92,20 @@ pub enum Order {
     Rules {
         rules: RulesOrder,
     },
+    Tokens {
+        tokens: TokenOrder,
+    },
 }
 
 impl Order {
+    fn name(&self) -> OrderName {
+        OrderName(match self {
+            Order::Tokens { tokens: TokenOrder::Add { name, .. } } => format!("add token {name}"),
+            Order::Tokens { tokens: TokenOrder::Withdraw { name } } => format!("withdraw token {name}"),
+            _ => serde_json::json!(self)["order"].as_str().unwrap_or_default().into(),
+        })
+    }
+
     pub fn path(&self) -> &'static str {
         if matches!(self, Order::Rules { .. }) { RULES_ORDER_PATH } else { PATH }
     }
@@ -119,21 +131,26 @@ pub enum Outcome {
     Unmonitored {
         ranges: Vec<IpNet>,
     },
+    Tokens {
+        tokens: Vec<ListedToken>,
+    },
 }
 
 pub type Refusal = (StatusCode, String);
 
 /// Served before the node has started too, since that is when an override is needed.
 pub(crate) fn routes(catalog: Catalog, keys: KeySource) -> Router {
-    let handle = async |State((catalog, keys)): State<(Catalog, KeySource)>, Json(order)| {
-        obey_with(&keys, &catalog, order).await.map(Json)
-    };
+    let handle =
+        async |State((catalog, keys)): State<(Catalog, KeySource)>, Extension(caller), Json(order): Json<Order>| {
+            (Extension(order.name()), obey_with(&keys, &catalog, caller, order).await.map(Json))
+        };
     Router::new().route(PATH, post(handle)).route(RULES_ORDER_PATH, post(handle)).with_state((catalog, keys))
 }
 
-/// Encrypts receivers' addresses.
-async fn obey_with(keys: &KeySource, catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
+/// Also obeys the orders that need the node's keys.
+async fn obey_with(keys: &KeySource, catalog: &Catalog, caller: Caller, order: Order) -> Result<Outcome, Refusal> {
     match order {
+        Order::Tokens { tokens } => tokens::obey(keys, catalog, caller, tokens).await,
         Order::Notify { receivers, link } => notify(catalog, receivers, link, Some(keys)).await,
         Order::FinishUpgrade => {
             let outcome = obey(catalog, order).await?;
@@ -226,6 +243,7 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             catalog.read(|state| state.settings.rules.check(&rules)).map_err(|cause| (StatusCode::CONFLICT, cause))?;
             commit(catalog, Command::Settings(SettingsCommand::Rules(rules))).await
         }
+        Order::Tokens { .. } => Err((StatusCode::CONFLICT, "tokens need a node with credentials".into())),
         Order::CloseIncident { id } => close_incident(catalog, id).await,
         Order::AbandonMissing => {
             catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(not_overridden)
@@ -268,7 +286,7 @@ async fn link_logs(catalog: &Catalog, template: Option<String>) -> Result<Outcom
     commit(catalog, Command::Settings(SettingsCommand::LinkLogs(template))).await
 }
 
-async fn require_fifth_level(catalog: &Catalog) -> Result<(), Refusal> {
+pub(crate) async fn require_fifth_level(catalog: &Catalog) -> Result<(), Refusal> {
     catalog.barrier().await.map_err(unavailable)?;
     match catalog.has_fifth_level() {
         true => Ok(()),
@@ -350,7 +368,7 @@ fn draining(catalog: &Catalog, node: NodeId) -> Outcome {
     Outcome::Draining { obstacle: obstacle_to_draining(catalog, node) }
 }
 
-async fn commit(catalog: &Catalog, command: Command) -> Result<Outcome, Refusal> {
+pub(crate) async fn commit(catalog: &Catalog, command: Command) -> Result<Outcome, Refusal> {
     catalog.readiness().map_err(unavailable)?;
     match catalog.propose(command).await {
         Ok(Reply::WrittenOff(spans)) => Ok(Outcome::WrittenOff { spans }),

@@ -186,7 +186,7 @@ mod tests {
         let (mut hurry, mut running) = (Hurry::new(start, Duration::ZERO), Vec::<(i64, Duration)>::new());
         let (mut busy, mut least, mut worst_ns) = (Duration::ZERO, 1f32, 0);
         for now_ns in (0..60_000).map(|it| it * MILLISECOND_NS) {
-            busy += running.extract_if(.., |it| it.0 <= now_ns).map(|(_, took)| took / CORES as u32).sum();
+            busy += running.extract_if(.., |it| it.0 <= now_ns).map(|(_, took)| took / CORES as u32).sum::<Duration>();
             let is_due =
                 |(_, linked_ns, free_ns): &&mut (Pace, i64, i64)| (linked_ns + BATCH_NS).max(*free_ns) <= now_ns;
             let mut due = Vec::from_iter(hosts.iter_mut().filter(is_due));

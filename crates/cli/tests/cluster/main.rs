@@ -6,6 +6,7 @@ mod descriptors;
 mod losses;
 mod mistakes;
 mod old_data;
+mod people;
 mod receivers;
 mod retention;
 mod second_tries;

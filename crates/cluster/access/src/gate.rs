@@ -8,19 +8,18 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
+use axum::http::Method;
 use axum::http::header::EXPECT;
-use axum::http::{HeaderMap, Method};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
-use headers::authorization::{Basic, Bearer};
-use headers::{Authorization, HeaderMapExt};
 use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
 use reqpath_rollout::{CHECK_IN_PATH, RULES_ORDER_PATH};
 use tower::ServiceExt;
 
+use crate::access_log::Pending;
 use crate::limits::{BODIES_BYTES_MAX, Limits};
 use crate::refusal::Refusal;
-use crate::{Keys, Role, browser, otlp};
+use crate::{AccessLog, Caller, FindToken, Keys, OrderName, Role, browser, otlp};
 
 const ADDRESS_BYTES_MAX: usize = 8 << 10;
 /// The server stops reading a head soon after this, but not exactly at it.
@@ -41,6 +40,8 @@ pub static REFUSED_REQUESTS: AtomicU64 = AtomicU64::new(0);
 pub struct Gate {
     router: Router,
     keys: Option<Arc<Keys>>,
+    pub(crate) find_token: Option<FindToken>,
+    pub(crate) log: Option<AccessLog>,
     ingest: Limits,
     /// Apart from ingest, so that SDKs cannot starve agents.
     otlp: Limits,
@@ -66,6 +67,8 @@ impl Gate {
             strangers: Limits::new(100, 512, 0),
             router,
             keys,
+            find_token: None,
+            log: None,
         }
     }
 
@@ -73,14 +76,23 @@ impl Gate {
         self.keys.as_deref()
     }
 
-    pub async fn handle(&self, caller: IpAddr, request: Request) -> Response {
-        self.handle_noting(caller, request, || {}).await
+    pub async fn handle(&self, address: IpAddr, request: Request) -> Response {
+        self.handle_noting(address, request, || {}).await
     }
 
     /// Tells of a valid credential before the body is read.
-    pub(crate) async fn handle_noting(&self, caller: IpAddr, mut request: Request, on_role: impl FnOnce()) -> Response {
-        let role = self.role_of(request.headers()).inspect(|_| on_role());
-        let mut response = match self.pass(caller, role, &mut request).await {
+    pub(crate) async fn handle_noting(
+        &self,
+        address: IpAddr,
+        mut request: Request,
+        on_role: impl FnOnce(),
+    ) -> Response {
+        let caller = Caller::of(request.headers(), self.keys(), self.find_token.as_ref()).inspect(|_| on_role());
+        let (caller, mut logged) = match self.begin_entry(address, &caller, &request) {
+            Ok(logged) => (caller, logged),
+            Err(refusal) => (Err(refusal), None),
+        };
+        let mut response = match self.pass(address, caller, &mut request).await {
             Ok(response) => response,
             Err(refusal) => {
                 REFUSED_REQUESTS.fetch_add(1, Relaxed);
@@ -89,18 +101,47 @@ impl Gate {
                 answer
             }
         };
+        if let Some(entry) = logged.as_mut().map(Pending::entry) {
+            entry.status = Some(response.status().as_u16());
+            entry.order = response.extensions_mut().remove().map(|OrderName(name)| name);
+        }
         browser::forbid_embedding(response.headers_mut());
         response
     }
 
-    async fn pass(&self, caller: IpAddr, role: Option<Role>, request: &mut Request) -> Result<Response, Refusal> {
+    /// Shipments and probes of readiness are not logged, nor are strangers, who could fill the disk.
+    fn begin_entry(
+        &self,
+        address: IpAddr,
+        caller: &Result<Caller, Refusal>,
+        request: &Request,
+    ) -> Result<Option<Pending>, Refusal> {
+        let is_logged = || self.rules_for(request).0 != Role::Agent && request.uri().path() != READY_PATH;
+        let Some((log, caller)) = self.log.as_ref().zip(caller.as_ref().ok()).filter(|_| is_logged()) else {
+            return Ok(None);
+        };
+        let asked = request.uri().path_and_query().map_or("", |it| it.as_str());
+        let asked = format!("{} {}", request.method(), &asked[..asked.floor_char_boundary(ADDRESS_BYTES_MAX)]);
+        log.begin(address, caller, asked).map(Some).ok_or(Refusal::Busy)
+    }
+
+    async fn pass(
+        &self,
+        address: IpAddr,
+        caller: Result<Caller, Refusal>,
+        request: &mut Request,
+    ) -> Result<Response, Refusal> {
         self.check_source(request)?;
         let (needed, limits) = self.rules_for(request);
-        let is_allowed = role.is_some_and(|role| role == needed || role == Role::Operator);
+        let allowed =
+            caller.and_then(|it| if it.may_act_as(needed) { Ok(it) } else { Err(Refusal::NeedsRole(needed)) });
+        let is_allowed = allowed.is_ok();
         let limits = if is_allowed { limits } else { &self.strangers };
-        limits.count(caller)?;
-        if !is_allowed && request.uri().path() != READY_PATH {
-            return Err(role.map_or(Refusal::NoCredential, |_| Refusal::NeedsRole(needed)));
+        limits.count(address)?;
+        match allowed {
+            Ok(caller) if needed == Role::Operator => drop(request.extensions_mut().insert(caller)),
+            Err(refusal) if request.uri().path() != READY_PATH => return Err(refusal),
+            _ => {}
         }
         let [_turn, mut room] = limits.make_room(request.body())?;
         *request.body_mut() = limits.read(std::mem::take(request.body_mut())).await?;
@@ -126,14 +167,6 @@ impl Gate {
             return Err(Refusal::LargeHead { bytes_max: HEAD_BYTES_MAX });
         }
         Ok(())
-    }
-
-    fn role_of(&self, headers: &HeaderMap) -> Option<Role> {
-        let Some(keys) = &self.keys else { return Some(Role::Operator) };
-        match headers.typed_get::<Authorization<Bearer>>() {
-            Some(bearer) => keys.role_of(bearer.token()),
-            None => keys.role_of(headers.typed_get::<Authorization<Basic>>()?.password().trim()),
-        }
     }
 
     fn rules_for(&self, request: &Request) -> (Role, &Limits) {

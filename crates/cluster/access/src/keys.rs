@@ -74,8 +74,8 @@ impl Keys {
         self.current.read().https.clone()
     }
 
-    pub(crate) fn role_of(&self, token: &str) -> Option<Role> {
-        self.current.read().file.token_digests.get(&files::digest(token)).copied()
+    pub(crate) fn role_of(&self, digest: &str) -> Option<Role> {
+        self.current.read().file.token_digests.get(digest).copied()
     }
 
     /// Takes up a change of the file now.

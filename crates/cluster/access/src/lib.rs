@@ -3,8 +3,10 @@
 //! Nodes know each other by certificates from the cluster's own [`Authority`]. Agents, readers and operators show a
 //! token over HTTPS, of which a node holds only the digest. Every HTTP request passes the [`Gate`].
 
+mod access_log;
 mod authority;
 mod browser;
+mod callers;
 mod files;
 mod gate;
 mod hash_keys;
@@ -16,7 +18,9 @@ mod server;
 mod urls;
 mod vault;
 
+pub use access_log::{AccessLog, OrderName};
 pub use authority::{Authority, Rotation, is_host};
+pub use callers::{Caller, FindToken, NamedToken, Token};
 pub use files::{ClientCredentials, NodeCredentials, Role, line_of};
 pub use gate::{Gate, READY_PATH, REFUSED_REQUESTS, TRANSFER_PATH};
 pub use hash_keys::{KeySource, MachineKeys, machine_hash_key};

@@ -13,6 +13,8 @@ use crate::{Role, otlp};
 pub(crate) enum Refusal {
     NoCredential,
     NeedsRole(Role),
+    NoIdentity,
+    CutOff,
     ForeignHost,
     ForeignPage,
     LongAddress { bytes_max: usize },
@@ -31,6 +33,13 @@ impl Refusal {
                 "this node needs a valid credential: pass --credentials, or log in with a token as the password".into(),
             ),
             Self::NeedsRole(role) => (StatusCode::FORBIDDEN, format!("this needs the {}'s credential", role.name())),
+            Self::NoIdentity => {
+                (StatusCode::FORBIDDEN, "this token is a proxy's, and needs its identity header once".into())
+            }
+            Self::CutOff => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "this node is cut off, so it cannot tell whether a named token has been withdrawn".into(),
+            ),
             Self::ForeignHost => {
                 (StatusCode::FORBIDDEN, "a node without credentials answers only as localhost or 127.0.0.1".into())
             }

@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::gate::HEAD_BYTES_MAX;
-use crate::{Gate, Keys, REFUSED_REQUESTS, otlp};
+use crate::{AccessLog, FindToken, Gate, Keys, REFUSED_REQUESTS, otlp};
 
 const CONNECTIONS_MAX: u64 = 16_384;
 /// Connections leave at least this many descriptors to files and peers. Strangers at the peer port can take half.
@@ -46,6 +46,8 @@ const SLOW_HEAD: &[u8] =
 pub struct Server {
     listener: TcpListener,
     keys: Option<Arc<Keys>>,
+    pub find_token: Option<FindToken>,
+    pub log: Option<AccessLog>,
     connections_max: usize,
 }
 
@@ -55,7 +57,7 @@ impl Server {
         let listener = reqpath_platform::listen(address, keys.is_some()).await?;
         let files_max = rlimit::increase_nofile_limit(2 * CONNECTIONS_MAX)?;
         let connections_max = files_max.saturating_sub(FILES_KEPT_FREE).max(files_max / 2).min(CONNECTIONS_MAX);
-        Ok(Self { listener, keys, connections_max: connections_max as usize })
+        Ok(Self { listener, keys, find_token: None, log: None, connections_max: connections_max as usize })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -64,7 +66,9 @@ impl Server {
 
     /// Serves the routes behind a [`Gate`].
     pub async fn serve(mut self, router: Router) -> Infallible {
-        let (gate, mut connections) = (Arc::new(Gate::new(router, self.keys)), JoinSet::new());
+        let mut gate = Gate::new(router, self.keys);
+        (gate.find_token, gate.log) = (self.find_token, self.log);
+        let (gate, mut connections) = (Arc::new(gate), JoinSet::new());
         let mut places = Places::new(self.connections_max);
         loop {
             while connections.try_join_next().is_some() {}

@@ -55,7 +55,7 @@ impl Catalog {
         (age_ns > STALE_AFTER_NS).then(cause)
     }
 
-    /// Joining lifts a node's bar, and a leader of the earlier release would worker it at once. So a new bar goes with
+    /// Joining lifts a node's bar, and a leader of the earlier release would give it a lease at once. So a new bar goes with
     /// it.
     pub async fn join(&self, join: Join) -> Result<Reply, ProposeError> {
         let bar = self.read(|state| state.bar_for_newcomer(join.node));
@@ -67,7 +67,7 @@ impl Catalog {
     pub async fn keep_control(self) {
         let (mut controller, mut applied) = (Controller::default(), self.applied());
         loop {
-            // Such a leader would worker a node of either release at its next look, so the bar must come sooner.
+            // Such a leader would give a node of either release a lease at its next look, so the bar must come sooner.
             match self.is_led_by_earlier_release() {
                 true => drop(applied.changed().await),
                 false => tokio::time::sleep(CONTROL_INTERVAL).await,

@@ -31,6 +31,8 @@ impl State {
         members.iter().for_each(|member| self.forget_node(member.id));
         self.blobs.forget_copies();
         self.alerting.disown_incidents(self.now.time_ns);
+        // Some may have been withdrawn since the backup.
+        self.settings.tokens.clear();
         self.alerting.counted.is_inherited = true;
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ipnet::IpNet;
+use reqpath_access::NamedToken;
 use reqpath_blobs::Blobs;
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
@@ -36,6 +37,9 @@ pub struct Settings {
     pub logs_link: Option<String>,
     #[serde(default, skip_serializing_if = "RuleSets::is_unused")]
     pub rules: RuleSets,
+    /// By name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tokens: BTreeMap<String, NamedToken>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,6 +74,9 @@ pub enum SettingsCommand {
     /// This and the rest are from level 5.
     LinkLogs(Option<String>),
     Rules(RulesOrder),
+    /// It changes nothing if the name is taken.
+    AddToken(NamedToken),
+    WithdrawToken(String),
 }
 
 impl Settings {
@@ -147,6 +154,8 @@ impl Settings {
             }
             SettingsCommand::RaiseLevel(level) => self.level = self.level.max(level),
             SettingsCommand::LinkLogs(template) => self.logs_link = template,
+            SettingsCommand::AddToken(token) => _ = self.tokens.entry(token.name.clone()).or_insert(token),
+            SettingsCommand::WithdrawToken(name) => drop(self.tokens.remove(&name)),
             SettingsCommand::Rules(order) => self.rules.obey(order),
             SettingsCommand::Unmonitored { add, remove } => {
                 remove.iter().for_each(|range| _ = self.unmonitored.remove(&range.trunc()));

@@ -126,13 +126,15 @@ impl Watched {
 
     fn read(&mut self, pid: i32, now_ns: i64) {
         let before = self.reading.take().filter(|before| before.pid == pid);
-        let (groups, groups_found_ns) = match before.as_ref().filter(|it| now_ns - it.groups_found_ns < GROUPS_LIFE_NS) {
+        let (groups, groups_found_ns) = match before.as_ref().filter(|it| now_ns - it.groups_found_ns < GROUPS_LIFE_NS)
+        {
             Some(before) => (before.groups.clone(), before.groups_found_ns),
             None => (Groups::of(pid), now_ns),
         };
         let threads = if self.threads.is_empty() { vec![pid as u32] } else { self.threads.clone() };
         let now = Reading::take(pid, groups, &threads, now_ns);
-        let before = before.filter(|it| now_ns - it.at_ns < READING_LIFE_NS && it.groups == now.groups).unwrap_or_default();
+        let before =
+            before.filter(|it| now_ns - it.at_ns < READING_LIFE_NS && it.groups == now.groups).unwrap_or_default();
         self.strains = if before.at_ns == 0 { Strains::NONE } else { now.strains_since(&before) };
         // A thread that has ended or lain idle makes room for another.
         self.threads.retain(|&thread| now.thread(thread).is_some_and(|sums| Some(sums) != before.thread(thread)));

@@ -97,7 +97,8 @@ impl Samples {
             SLOW_FACTOR * *durations.get(durations.len() * 9 / 10).filter(|_| durations.len() >= USUAL_MIN)? as f64;
         let is_harmed = |it: &Visit| if self.is_slowness { it.duration_ns as f64 > limit_ns } else { it.failed };
         let harmed = Vec::from_iter(self.worst.iter().chain(&self.now).filter(|it| is_harmed(it)));
-        let killed = Vec::from_iter(self.worst.iter().chain(&self.now).filter(|it| it.strains.has(Strain::KilledForMemory)));
+        let killed =
+            Vec::from_iter(self.worst.iter().chain(&self.now).filter(|it| it.strains.has(Strain::KilledForMemory)));
         if !killed.is_empty() && share(&self.usual, |it| it.strains.has(Strain::KilledForMemory)) == 0.0 {
             return Some(format!("A process of {} was killed for lack of memory.", names(killed)));
         }
@@ -180,7 +181,13 @@ impl Sources {
                 // A service that was killed fails its callers' calls, and none of its own. Its first spans since tell of the kill.
                 let onset = loader.each_of(harm.hot()).next().unwrap_or(hot);
                 let onset = within(service, Period { since_ms: onset.since_ms - onset.length_ms(), ..onset });
-                drawn.extend(self.traces.search(&Search { filter: onset, limit: STRAINED_MIN, after: None }).await?.noting(unread).traces);
+                drawn.extend(
+                    self.traces
+                        .search(&Search { filter: onset, limit: STRAINED_MIN, after: None })
+                        .await?
+                        .noting(unread)
+                        .traces,
+                );
                 drawn.sort_unstable_by_key(|trace| trace.id);
                 drawn.dedup_by_key(|trace| trace.id);
                 drawn

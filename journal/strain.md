@@ -1,0 +1,33 @@
+# Saying why, as well as where
+
+**Problem.** A stopped process, a sleep and a dropping firewall all read "adds N ms". The kernel knows of CPU wait, quotas, pressure, kills and retransmissions, and none of it left the host.
+
+## Where to keep it
+
+These were weighed on paper, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| A time series for each instance and second | No. It needs a store, a retention and a repair of its own, and a join by time across clocks |
+| In the agents' [check-ins](rollouts.md) | No. A node's restart would lose it, so a past incident could not be explained |
+| Amounts as numbers on each span | No. They differ from span to span, and would cost bytes on all of them |
+| **One byte of flags among a span's repeating facts** | Chosen. It costs nothing where it is absent, every format carries it, and it lasts as long as its trace |
+
+The price is that amounts are lost: a page gives the share of requests that met a strain, and not how strong it was. No roll-up counts the flags, so the verdict samples traces.
+It first reads the 40 worst, and stops there if none is strained.
+
+## What the agent reads
+
+A sum over all threads' `schedstat` would be a read for each, and a JVM has hundreds. So up to four threads that have lately served spans stand for all, and the test is a ratio: they waited as long as they ran.
+That alone marks every idle thread, which runs for microseconds, so the wait must also be 1 ms a turn.
+
+A victim's control group is often deleted with it, so `memory.events` is no use. A kill is the host's `oom_kill` rising as a watched process ends.
+
+## What the first live run showed
+
+`.ci/strain` harms five services at once, each in one way. Three were right at once: a noisy neighbour, lost packets, and no sentence for a sleep.
+
+- The quota read "waited for a processor". The agent had found the process's control group once, before the check moved it. It now looks again every 20 s.
+- The kill gave no sentence. The wrong guess was that it would be on failed requests of the culprit, but a dead service has none: only its callers' calls fail. The first spans after the onset are now read too, which are its host's marks of refused connections.
+
+Not tried live: memory and I/O pressure, cgroup v2's quota, and an agent in a container. Only unit tests cover their thresholds.
