@@ -73,6 +73,8 @@ impl Trouble {
             Some(Outcome::Error) => Trouble::Error,
             _ if span.failed() => Trouble::Error,
             _ if span.end_ns.is_none() => Trouble::NoEnd,
+            // A consumer owes its broker no answer.
+            None if span.exchange() == Exchange::Process => return None,
             None if span.req_bytes > 0 && span.resp_bytes == 0 && !span.awaits_no_answer() => Trouble::GaveUp,
             _ => return None,
         })

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use reqpath_api::v1::{Mood, OverviewQuery};
-use reqpath_records::Trace;
+use reqpath_records::{Exchange, Protocol, Trace, Unproven};
 
 use crate::all_clear::holding;
 use crate::scene::{Hop, hop, play};
@@ -168,4 +168,22 @@ async fn calm_runs(seeds: std::ops::Range<u64>, tail_share: f64, pauses: &[i64])
 async fn beside_a_rare_tail_one_pause_keeps_it_and_three_do_not() {
     assert!(calm_runs(100..110, 0.0007, &[9_100]).await >= 9);
     assert_eq!(calm_runs(100..104, 0.0007, &[9_100, 9_400, 9_700]).await, 0);
+}
+
+#[tokio::test]
+async fn messages_that_nobody_acknowledges_have_not_failed() {
+    let process = hop("audit", "process mail", 1).exchange("process").hidden(0);
+    let mut traces = play(940..1000, |_| [items(), process.clone()]);
+    let messages = traces.iter_mut().map(|it| &mut it.spans[0].span).filter(|it| it.exchange() == Exchange::Process);
+    for (number, message) in messages.enumerate() {
+        (message.req_bytes, message.facts.protocol) = (150, Some(Protocol::Nats));
+        // A new consumer's first ends are unproven.
+        if number < 20 {
+            message.facts.unproven |= Unproven::END;
+        }
+    }
+    assert_eq!(headline(&traces, Cluster::default(), 20).await, "Calm");
+    let server = Server::with(&traces, Cluster::default()).await;
+    let message = traces.iter().rfind(|it| it.root().span.exchange() == Exchange::Process).unwrap();
+    assert_eq!(client(&[&server.url]).tree(message.id).await.unwrap().spans[0].trouble, None);
 }

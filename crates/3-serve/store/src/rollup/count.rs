@@ -230,7 +230,9 @@ impl<'a> Counter<'a> {
             let (duration_ns, cell) =
                 (timed_ns(row, self.traits(row)), self.tallies.cell_of(group, Fact::Trouble(site, trouble)));
             self.tallies.count_one(cell, false, duration_ns).amount += u64::from(was_passed);
-        } else if span.is_hidden() && (span.kind == Kind::Client || row.parent().is_none()) {
+        } else if span.is_hidden()
+            && (span.kind == Kind::Client || row.parent().is_none() && !self.traits(row).is_message)
+        {
             let cell = self.tallies.cell_of(group, Fact::Hidden(site));
             self.tallies.add_to(cell, size_class(span.resp_bytes));
         }
