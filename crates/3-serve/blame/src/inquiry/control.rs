@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use reqpath_store::figures::Figures;
+use reqpath_records::Kind;
+use reqpath_store::figures::{Figures, Site};
 
 use super::breakers::STALL_CLASS;
 use super::{Complaint, Inquiry};
@@ -34,11 +35,16 @@ fn share_requests(one: &Edge, other: &Edge) -> bool {
 
 impl<'a> Inquiry<'a> {
     /// The edge above a first failure whose failed calls are not shown to have failed these requests, and what else may have.
-    pub(super) fn unproven_on_the_way(&self, named: Party, requests: f64) -> Option<(&'a Edge, Doubt)> {
+    pub(super) fn unproven_on_the_way(&self, site: &Site, requests: f64) -> Option<(&'a Edge, Doubt)> {
+        let named = self.evidence.party(site);
         let (hot, mut party, mut passed) = (self.contrast.hot, named, BTreeSet::new());
         while passed.insert(party) {
             let in_hot = |edge: &&Edge| fatal(&edge.flow.over(hot));
-            let edge = largest(self.evidence.edges_to(party), in_hot).filter(|it| in_hot(it) >= SOME * requests)?;
+            // A failed call tells whose it was. Another caller's calls to the same callee are other requests'.
+            let is_on_the_way =
+                |edge: &&Edge| party != named || site.kind == Kind::Server || edge.caller == site.service;
+            let edge = largest(self.evidence.edges_to(party).filter(is_on_the_way), in_hot)
+                .filter(|it| in_hot(it) >= SOME * requests)?;
             let rival = self.troubled_beside(edge, named, requests);
             party = Party::Service(edge.caller);
             if self.may_have_failed_anyway(edge, rival.is_some()) || self.are_survived_without_control(edge) {
@@ -125,10 +131,18 @@ impl<'a> Inquiry<'a> {
         let Complaint::Failures(_) = complaint else { return None };
         let (hot, own) = (self.contrast.hot, self.failures_in(edge.caller, &["own_error"]));
         let (calls, requests) = (edge.flow.over(hot), self.evidence.served.get(&edge.caller)?.over(hot));
-        let (failed, all) = (calls.troubled(&FAILED), requests.troubled(&FAILED).spans);
+        let all = requests.troubled(&FAILED).spans;
         let are_held = own > 0.0 && fatal(&calls) - (all - own).max(0.0) >= FEW.max((1.0 - SURE_FROM) * own);
-        // Good requests hold those of a dead optional callee just as often.
-        let go_with_failure = !are_survived(&calls) || fatal(&calls) * requests.spans >= DOUBLED * all * failed.spans;
-        (are_held && go_with_failure).then(|| self.way_of_failing(edge).map_or(Fault::Errors, |lead| lead.fault))
+        self.fault_with_failures(edge).filter(|_| are_held)
+    }
+
+    /// How an edge's calls fail, if that goes with the failure of their requests. Good requests hold those of a dead optional
+    /// callee just as often.
+    pub(super) fn fault_with_failures(&self, edge: &'a Edge) -> Option<Fault> {
+        let hot = self.contrast.hot;
+        let (calls, requests) = (edge.flow.over(hot), self.evidence.served.get(&edge.caller)?.over(hot));
+        let [failed, all] = [&calls, &requests].map(|it| it.troubled(&FAILED).spans);
+        let go_with_failure = !are_survived(&calls) || fatal(&calls) * requests.spans >= DOUBLED * all * failed;
+        go_with_failure.then(|| self.way_of_failing(edge).map_or(Fault::Errors, |lead| lead.fault))
     }
 }

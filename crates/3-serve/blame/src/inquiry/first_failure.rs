@@ -30,7 +30,7 @@ fn fault_of(site: &Site, reason: Name) -> Fault {
 impl<'a> Inquiry<'a> {
     /// Who is behind the first failure of this many requests of the hot steps.
     pub fn after_failure(&self, site: &Site, reason: Name, requests: f64) -> Culprit {
-        let Some((edge, doubt)) = self.unproven_on_the_way(self.evidence.party(site), requests) else {
+        let Some((edge, doubt)) = self.unproven_on_the_way(site, requests) else {
             return self.after_named_failure(site, reason, requests);
         };
         // What requests had been doing without, and still do, is not why some fail now.
@@ -38,7 +38,13 @@ impl<'a> Inquiry<'a> {
             let served = self.evidence.served.get(&edge.caller);
             let method = served.and_then(|it| it.worst_method(&FAILED, self.contrast.hot)).unwrap_or(site.method);
             let caller = Culprit::new(Party::Service(edge.caller), Fault::Errors, method);
-            return self.after_own_failure(caller, edge.caller, "own_error".into(), requests);
+            let mut culprit = self.after_own_failure(caller, edge.caller, "own_error".into(), requests);
+            // A callee that has long failed some calls still fails the requests whose retry fails too.
+            if let Some(fault) = self.fault_with_failures(edge).filter(|_| culprit.party.service() == Some(edge.caller))
+            {
+                culprit.doubt(Doubt::Callee(edge.callee, fault));
+            }
+            return culprit;
         }
         let mut culprit = self.after_named_failure(site, reason, requests);
         if Some(culprit.party) != doubt.rival() {
