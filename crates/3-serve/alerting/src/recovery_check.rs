@@ -30,6 +30,8 @@ pub(super) struct RecoveryCheck {
     culprit_clear_since_ms: i64,
     /// The same for the harm that it was accused of, if this watch has seen that.
     accused_until_ms: Option<i64>,
+    /// When one of its culprit's own figures was last higher than usual.
+    raised_ms: Option<i64>,
     /// Since when another service has clearly been accused at every look.
     rival_since_ms: Option<i64>,
     /// When its harm ended, if it waits only for enough requests to prove that.
@@ -110,6 +112,7 @@ impl RecoveryCheck {
             clear_since_ms: now_ms,
             culprit_clear_since_ms: now_ms,
             accused_until_ms: None,
+            raised_ms: None,
             rival_since_ms: None,
             abated_ms: None,
         }
@@ -161,6 +164,11 @@ impl RecoveryCheck {
         // Entries are well again while a breaker keeps their requests from a callee that they can do without.
         let of_culprit = figures.iter().filter(|it| !is_at_entry(it.0)).map(|(_, check)| check.recovery);
         let is_untried = of_culprit.min() == Some(Recovery::Quiet);
+        if figures.iter().any(|(harmed, check)| !is_at_entry(harmed) && check.recovery == Recovery::Raised) {
+            self.raised_ms = Some(now_ms);
+        }
+        // A rest that is barely beyond chance dips under that at some look.
+        let has_settled = self.raised_ms.is_none_or(|it| now_ms - it >= GIVES_WAY_AFTER_MS);
         let (after_ms, reason) = match () {
             // A backlog has no such figures, and nor has what was never better. Another's trouble takes their all-clear away.
             () if declared.harmed.is_empty() && has_rival => (GIVES_WAY_AFTER_MS, EndReason::NoLongerSeen),
@@ -170,7 +178,7 @@ impl RecoveryCheck {
             () if !have_reached(Recovery::Back, &figures) || is_untried || look.is_blind => {
                 let is_cut_off =
                     has_rival && worst < Some(Recovery::Raised) && rival.is_some_and(|it| it.cuts_off(declared));
-                let is_told = is_cut_off || have_reached(Recovery::Ceased, &figures);
+                let is_told = is_cut_off || has_settled && have_reached(Recovery::Ceased, &figures);
                 (UNSEEN_FOR_MS[usize::from(!is_told)], EndReason::NoLongerSeen)
             }
             () if are_some_anothers => (GIVES_WAY_AFTER_MS, EndReason::NoLongerSeen),

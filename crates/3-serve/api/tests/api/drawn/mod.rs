@@ -423,3 +423,13 @@ async fn an_open_breaker_does_not_end_its_callees_incident() {
 async fn a_callee_whose_errors_cost_only_quick_retries_is_not_named_for_their_time() {
     assert_none("sure and wrong", &[1_500_462]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_callers_failed_calls_do_not_get_another_caller_of_that_callee_surely_named() {
+    assert_none("wrong incidents", &[2_201_739]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rest_that_dips_into_chance_at_one_look_keeps_its_incident() {
+    assert_none("early ends", &[2_200_605]).await;
+}
