@@ -1,6 +1,7 @@
 //! The routes of the query language. The store's tests hold its answers against a plain evaluation.
 
 use reqpath_api::v1::Question;
+use reqpath_records::PlacedSpan;
 use serde_json::{Value, json};
 
 use crate::support::{Cluster, Request, Server, client, traffic};
@@ -95,4 +96,20 @@ async fn fields_and_values_are_listed_as_a_query_writes_them() {
     ] {
         assert_eq!(server.json(&address("/api/v1/query/values", &[("field", field)]), 200).await, values);
     }
+}
+
+#[tokio::test]
+async fn a_search_for_one_span_reaches_past_any_number_of_traces_that_lack_it() {
+    let mut traces = traffic(600..1000, |_, usual| usual);
+    traces[0].spans[2].span.error = Some(true);
+    // Each of the others has an error too, in another span, and they have more spans than one search may read.
+    let padding = Vec::from_iter((0..260).map(|_| PlacedSpan { parent: Some(0), ..traces[1].spans[1].clone() }));
+    for trace in &mut traces[1..] {
+        trace.spans[1].span.error = Some(true);
+        let times = (trace.spans[1].start_ns, trace.spans[1].end_ns);
+        trace.spans.extend(padding.iter().map(|it| PlacedSpan { start_ns: times.0, end_ns: times.1, ..it.clone() }));
+    }
+    let server = Server::with(&traces, Cluster::default()).await;
+    let found = server.json("/api/v1/traces?service=cart&side=served&failed=true", 200).await;
+    assert_eq!((&found["traces"][0]["id"], &found["coverage"]["partial_because"]), (&json!(traces[0].id), &json!([])));
 }
