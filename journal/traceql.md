@@ -9,6 +9,8 @@ Only the built-in questions could be asked. TraceQL was chosen since its users k
 - **Cost is counted, not timed,** so the same question draws the same sample.
 - **Planning only rules traces out.** Its first form dropped a label's clause under `||`. An older test of searches caught that, and the drawn queries had not.
 
+The figures below are from before [timings](timings.md), which has the present ones.
+
 ## Beside ClickHouse
 
 One second of `marrowgate` with probes and labels: 3.1M spans, in merged segments. Milliseconds of CPU on a busy machine, the median of five, by `measure_store` and `scripts/compare_stores`.

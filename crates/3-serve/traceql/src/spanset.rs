@@ -44,6 +44,13 @@ impl Spans {
         !self.matching(tree).is_empty()
     }
 
+    /// Whether it would match if this span were all that it is given.
+    pub fn picks(&self, tree: &Tree, index: usize) -> bool {
+        let mut alone = Mask::none(tree.trace.spans.len());
+        alone.add_if(index, true);
+        !self.among(tree, alone).is_empty()
+    }
+
     /// The spans of all its sets.
     pub(crate) fn matching(&self, tree: &Tree) -> Mask {
         self.among(tree, Mask::all(tree.trace.spans.len()))

@@ -293,7 +293,7 @@ impl Spans {
         self.fields(false).into_iter().filter(|it| !is_root_test(it)).map(Field::detail).fold(least, Detail::max)
     }
 
-    fn sees_only_root(&self) -> bool {
+    pub fn sees_only_root(&self) -> bool {
         match self {
             Spans::Filter(expr) => expr.conjuncts().into_iter().any(Expr::asks_for_root),
             Spans::Pipeline(stages) => stages.first().is_some_and(Spans::sees_only_root),

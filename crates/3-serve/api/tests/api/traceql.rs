@@ -4,7 +4,7 @@ use reqpath_api::v1::Question;
 use reqpath_records::PlacedSpan;
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, Request, Server, client, traffic};
+use crate::support::{Cluster, Request, START_NS, Server, client, traffic};
 
 /// A hundred seconds, in the last ten of which each other request fails in `stock`.
 pub async fn server(cluster: Cluster) -> Server {
@@ -22,6 +22,20 @@ pub fn address(route: &str, parameters: &[(&str, &str)]) -> String {
 async fn ask(server: &Server, query: &str, status: u16) -> Value {
     let times = [("since", "1799150900"), ("until", "1799151000"), ("step", "10s")];
     server.json(&address("/api/v1/query", &[&[("q", query)], &times[..]].concat()), status).await
+}
+
+#[tokio::test]
+async fn steps_of_whole_seconds_begin_on_whole_seconds() {
+    let server = Server::with(&traffic(0..1000, |_, usual| usual), Cluster::default()).await;
+    let start_ms = START_NS / 1_000_000;
+    for (times, since_ms, step_ms, spans) in [
+        (format!("since={}&until={}", start_ms + 400_250, start_ms + 999_750), 400_000, 10_000, 18_000),
+        (format!("since={}&step=1500ms", start_ms + 400_250), 400_250, 1_500, 17_991),
+    ] {
+        let answer = server.json(&format!("/api/v1/query?q=%7B%7D|rate()&{times}"), 200).await;
+        let given = [&answer["period"]["since_ms"], &answer["metric"]["step_ms"], &answer["metric"]["spans"]];
+        assert_eq!(given, [start_ms + since_ms, step_ms, spans], "{times}");
+    }
 }
 
 #[tokio::test]

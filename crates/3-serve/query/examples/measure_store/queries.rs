@@ -135,7 +135,9 @@ fn measure_traceql(store: &impl Traces, traces: &[Trace]) -> Result<()> {
     services.sort_unstable();
     let service = services[9.min(services.len() - 1)].1;
     let starts_ns = spans.fold(Bounds::default(), |all, placed| all.union(Bounds::at(placed.start_ns)));
-    let steps = Steps { from_ns: starts_ns.min, until_ns: starts_ns.max + 1, step_ns: 15 * SECOND_NS };
+    let step_ns = 15 * SECOND_NS;
+    let [from_ns, until_ns] = [starts_ns.min, starts_ns.max + step_ns].map(|ns| ns / step_ns * step_ns);
+    let steps = Steps { from_ns, until_ns, step_ns };
     for (name, text) in TRACEQL {
         let (query, mut found) = (parse(&text.replace("SERVICE", service.as_str()), &[])?.query, 0);
         report(name, 0..5, |_| {

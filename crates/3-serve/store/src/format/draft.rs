@@ -2,16 +2,17 @@
 
 use reqpath_records::{Fingerprint, Name, Trace};
 pub(crate) use reqpath_segments::EncodedSegment;
-use reqpath_segments::SpanTable;
+use reqpath_segments::{SpanClass, SpanRow, SpanTable};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::body::encode_part;
-use super::head::{Extent, Head, Part, RollupPage, RowPage};
+use super::head::{Extent, Head, Part, RollupPage, RowPage, TimingsPage};
 use super::index::{Field, Postings, Term};
 use super::keys::{KeyList, places_of_keys, prefix_of};
 use super::numbered::Numbered;
 use super::packing::Numbering;
 use super::rows::{ROWS_PER_PAGE, Row, encode_rows};
+use super::timings::{EncodedTimings, encode_timings};
 use super::write_page;
 use crate::rollup::{Cells, Counter, Page};
 use crate::{Coverage, Operation, SegmentSummary, TraceSummary};
@@ -66,6 +67,8 @@ pub(crate) struct Draft {
     head: Head,
     rows: Vec<Row>,
     pub postings: Postings,
+    /// Some of the postings come from an index that lacks the terms of errors and of status codes.
+    pub lacks_outcomes: bool,
     pub keys: KeyList,
     /// The roll-ups of new traces, and those that are added up from other segments.
     counted: Vec<Page>,
@@ -90,7 +93,8 @@ impl Draft {
         let classes = Vec::from_iter(table.classes().iter().map(|class| {
             let callee = class.callee.map(|it| Term::new(Field::Callee, it.member().instance.name().stable_hash()));
             let method = Term::qualified(Field::Method, class.method.stable_hash(), class.service.stable_hash());
-            (postings.number(method), callee.map(|term| postings.number(term)), places_of_keys(&class.form))
+            let is_unusual = class.error == Some(true) || !matches!(class.status, 0 | Term::USUAL_CODE);
+            (postings.number(method), callee.map(|term| postings.number(term)), places_of_keys(&class.form), is_unusual)
         }));
         // Each source's two terms, and its number of spans.
         let mut sources = Vec::from_iter(part.instance_of_source.iter().map(|&instance| {
@@ -108,11 +112,14 @@ impl Draft {
             let cause = table.head(trace as usize).caused_by;
             cause.into_iter().for_each(|cause| postings.add(Term::cause(cause.span), number));
             for span in table.rows_of(trace as usize) {
-                let ((method, callee, keys), (terms, spans)) =
+                let ((method, callee, keys, is_unusual), (terms, spans)) =
                     (&classes[span.class as usize], &mut sources[span.source as usize]);
                 *spans += 1;
                 [terms[0], terms[1], *method].into_iter().for_each(|term| postings.add_numbered(term, number));
                 callee.iter().for_each(|&term| postings.add_numbered(term, number));
+                if *is_unusual {
+                    outcome_terms(&table.classes()[span.class as usize], span).for_each(|it| postings.add(it, number));
+                }
                 for &key in &table.numbers_from(span)[keys.clone()] {
                     self.keys.add(prefix_of(Fingerprint::of(key as u64)), number);
                 }
@@ -126,23 +133,36 @@ impl Draft {
 
     /// Appends a new part with its rows, whose places are filled in here.
     pub fn add_part(&mut self, part: &Numbered, mut rows: Vec<Row>) {
-        let part = encode_part(part);
+        let (timings, part) = (encode_timings(part, &rows), encode_part(part));
         let mut start = 0;
         for (row, &end) in rows.iter_mut().zip(&part.ends) {
             row.body = std::mem::replace(&mut start, end)..end;
         }
-        self.copy_part(&part.dictionary, &part.bodies, rows);
+        self.copy_part(&part.dictionary, &part.bodies, timings, rows);
     }
 
-    pub fn copy_part(&mut self, dictionary: &[u8], bodies: &[u8], rows: Vec<Row>) {
-        let part = self.head.parts.len() as u32;
+    pub fn copy_part(
+        &mut self,
+        dictionary: &[u8],
+        bodies: &[u8],
+        timings: Option<EncodedTimings<impl AsRef<[u8]>>>,
+        rows: Vec<Row>,
+    ) {
+        let (part, first_row) = (self.head.parts.len() as u32, self.rows.len() as u32);
         self.rows.extend(rows.into_iter().map(|row| Row { part, ..row }));
         let (dictionary, bodies) = (append(&mut self.bytes, dictionary), append(&mut self.bytes, bodies));
-        self.head.parts.push(Part { dictionary, bodies });
+        let timings = timings.map(|EncodedTimings { directory, timings, start_ns }| {
+            let [directory, timings] = [directory, timings].map(|bytes| append(&mut self.bytes, bytes.as_ref()));
+            TimingsPage { directory, timings, rows: first_row..self.rows.len() as u32, start_ns }
+        });
+        self.head.parts.push(Part { dictionary, bodies, timings });
     }
 
     pub fn finish(self) -> EncodedSegment {
-        let Draft { mut bytes, mut head, rows, postings, keys, counted, cells, operations, hosts, mut coverage } = self;
+        let Draft {
+            mut bytes, mut head, rows, postings, keys, counted, cells, operations, hosts, mut coverage, ..
+        } = self;
+        head.indexes_outcomes = !self.lacks_outcomes;
         let mut sorts = Numbering::default();
         for page in rows.chunks(ROWS_PER_PAGE) {
             let covered = page.iter().fold(Coverage::default(), |all, row| all.union(row.summary.coverage()));
@@ -173,6 +193,12 @@ impl Draft {
         };
         EncodedSegment { bytes: bytes.into(), summary }
     }
+}
+
+fn outcome_terms(class: &SpanClass, span: &SpanRow) -> impl Iterator<Item = Term> {
+    let duration_ns = class.has_end.then_some(span.last_ns.saturating_sub(span.start_ns));
+    let error = (class.error == Some(true)).then(|| Term::error(class.service.stable_hash(), duration_ns));
+    error.into_iter().chain((!matches!(class.status, 0 | Term::USUAL_CODE)).then(|| Term::code(class.status)))
 }
 
 fn append(bytes: &mut Vec<u8>, more: &[u8]) -> Extent {

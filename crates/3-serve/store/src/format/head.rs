@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use reqpath_records::TraceId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::index::Terms;
@@ -31,6 +32,9 @@ pub(crate) struct Head {
     pub hosts: Extent,
     #[serde(skip)]
     pub keys: Vec<(Prefixes, Extent)>,
+    /// Whether the index has the terms of errors and of status codes for every row.
+    #[serde(skip)]
+    pub indexes_outcomes: bool,
 }
 
 /// A second page, which release 0.1.0 passes over.
@@ -40,10 +44,30 @@ struct Addendum {
     rollups: Vec<RollupPage>,
 }
 
+/// A third page, which earlier releases pass over. A segment that one of those has merged lacks it.
+#[derive(Default, Serialize, Deserialize)]
+struct Shortcuts {
+    indexes_outcomes: bool,
+    /// For each part.
+    timings: Vec<Option<TimingsPage>>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Part {
     pub dictionary: Extent,
     pub bodies: Extent,
+    #[serde(skip)]
+    pub timings: Option<TimingsPage>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimingsPage {
+    pub directory: Extent,
+    pub timings: Extent,
+    /// The numbers of the part's rows.
+    pub rows: Range<u32>,
+    /// The first and the last second in which a span began.
+    pub start_ns: Bounds,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,14 +89,18 @@ impl Head {
     pub fn encode(mut self) -> Vec<u8> {
         let rollups = self.rollups.extract_if(.., |page| page.detail > Detail::Operations).collect();
         let addendum = Addendum { keys: std::mem::take(&mut self.keys), rollups };
-        write_page(&self, &write_page(&addendum, &[MAGIC.as_slice(), &[VERSION]].concat()))
+        let timings = self.parts.iter_mut().map(|part| part.timings.take()).collect();
+        let shortcuts = Shortcuts { indexes_outcomes: self.indexes_outcomes, timings };
+        write_page(&self, &write_page(&addendum, &write_page(&shortcuts, &[MAGIC.as_slice(), &[VERSION]].concat())))
     }
 
     fn read(pages: &[u8]) -> Result<Self, Corrupt> {
         let (mut head, rest) = read_page::<Head>(pages)?;
-        let Addendum { keys, rollups } = if rest == MAGIC { Addendum::default() } else { read_page(rest)?.0 };
+        let (Addendum { keys, rollups }, rest) = optional_page(rest)?;
+        let (Shortcuts { indexes_outcomes, timings }, _) = optional_page(rest)?;
         head.rollups.extend(rollups);
-        Ok(Head { keys, ..head })
+        head.parts.iter_mut().zip(timings).for_each(|(part, timings)| part.timings = timings);
+        Ok(Head { keys, indexes_outcomes, ..head })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Corrupt> {
@@ -88,6 +116,10 @@ impl Head {
     pub fn part(&self, number: u32) -> Result<&Part, Corrupt> {
         self.parts.get(number as usize).ok_or(Corrupt::BAD_REFERENCE)
     }
+}
+
+fn optional_page<T: Default + DeserializeOwned>(pages: &[u8]) -> Result<(T, &[u8]), Corrupt> {
+    if pages == MAGIC { Ok((T::default(), pages)) } else { read_page(pages) }
 }
 
 pub(crate) fn slice<'a>(bytes: &'a [u8], extent: &Extent) -> Result<&'a [u8], Corrupt> {

@@ -42,6 +42,11 @@ pub(crate) enum Field {
     Client,
     /// The instance that a call names as its callee.
     Callee,
+    /// A service in which a span failed, qualified by that span's duration.
+    Error,
+    /// A span's status code, unless that is a [usual](Term::USUAL_CODE) one or zero.
+    Code,
+    Unindexed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,7 +54,15 @@ pub(crate) struct Term(u128);
 
 pub(crate) type Terms = RangeInclusive<Term>;
 
+/// Eight to each doubling, in order.
+fn duration_class(duration_ns: i64) -> u64 {
+    ((duration_ns.max(0) as f32).to_bits() >> 20).into()
+}
+
 impl Term {
+    /// Nearly every trace has it.
+    pub const USUAL_CODE: u16 = 200;
+
     pub fn new(field: Field, value: u64) -> Self {
         Self::qualified(field, 0, value)
     }
@@ -77,14 +90,32 @@ impl Term {
         Self::new(Field::Client, HASH_MAX)
     }
 
+    /// In no index. It stands for all rows of a segment that [lacks](super::head::Head::indexes_outcomes) the next two.
+    pub fn unindexed_outcome() -> Self {
+        Self::new(Field::Unindexed, 0)
+    }
+
+    /// In order of duration, with a span that has no end first.
+    pub fn error(service_hash: u64, duration_ns: Option<i64>) -> Self {
+        Self::qualified(Field::Error, service_hash, duration_ns.map_or(0, |ns| duration_class(ns) + 1))
+    }
+
+    pub fn code(status: u16) -> Self {
+        Self::new(Field::Code, status.into())
+    }
+
+    /// The next qualifier's.
+    pub fn next(self) -> Self {
+        Term(self.0 + 1)
+    }
+
     /// A trace that passes through the instance of this name has one of them.
     pub fn through(instance: &str) -> [Self; 2] {
         [Field::Instance, Field::Callee].map(|field| Self::new(field, hash_text(instance)))
     }
 
-    /// Eight terms to each doubling, in order.
     pub fn duration(duration_ns: i64) -> Self {
-        Self::new(Field::Duration, u64::from((duration_ns.max(0) as f32).to_bits() >> 20))
+        Self::new(Field::Duration, duration_class(duration_ns))
     }
 
     pub fn alone(self) -> Terms {

@@ -8,6 +8,7 @@ pub(crate) mod keys;
 pub(crate) mod names;
 pub(crate) mod numbered;
 pub(crate) mod rows;
+pub(crate) mod timings;
 pub(crate) mod travelling;
 
 use std::cell::RefCell;

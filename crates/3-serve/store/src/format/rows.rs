@@ -179,7 +179,7 @@ pub(crate) fn decode_rows(page: &[u8], sorts: &[Sort], selection: Selection) -> 
     for place in 0..ROWS_PER_PAGE.min(count) {
         if selection.places.is_none_or(|places| places[place / 8] >> (place % 8) & 1 == 1) {
             let mut values = codes.unpack_at(bytes, place * row_bits);
-            let id = TraceId(wide(values.get(Field::IdHigh as u32), values.get(Field::IdLow as u32)));
+            let id = id_of(&mut values);
             if selection.ids.is_none_or(|ids| ids.binary_search(&id).is_ok()) {
                 let (sort, start_ns) = (values.pick(Field::Sort as u32, sorts)?, values.get(Field::StartNs as u32));
                 if selection.start_ns.is_none_or(|bounds| (bounds.min..=bounds.max).contains(&start_ns)) {
@@ -189,6 +189,23 @@ pub(crate) fn decode_rows(page: &[u8], sorts: &[Sort], selection: Selection) -> 
         }
     }
     Ok(rows)
+}
+
+/// Appends those of the rows at these places of a page.
+pub(crate) fn decode_ids(
+    page: &[u8],
+    places: impl Iterator<Item = usize>,
+    ids: &mut Vec<TraceId>,
+) -> Result<(), Corrupt> {
+    let ((_, codes), bytes) = postcard::take_from_bytes::<(usize, Codes)>(page).map_err(Corrupt::new)?;
+    let row_bits = codes.record_bits();
+    ids.extend(places.map(|place| id_of(&mut codes.unpack_at(bytes, place * row_bits))));
+    Ok(())
+}
+
+#[inline]
+fn id_of(values: &mut Unpacker) -> TraceId {
+    TraceId(wide(values.get(Field::IdHigh as u32), values.get(Field::IdLow as u32)))
 }
 
 fn wide(high: i64, low: i64) -> u128 {

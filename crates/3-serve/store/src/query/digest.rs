@@ -162,7 +162,7 @@ impl Rollups {
 }
 
 pub(super) fn add_digest(digest: &Digest, scope: &Scope, cells: &mut Cells) -> Result<(), ReadError> {
-    let mut pages = digest.iter().filter(|&&(_, start_ns, _)| scope.concerns(start_ns));
+    let mut pages = digest.iter().filter(|&&(detail, start_ns, _)| scope.concerns(start_ns) && scope.has(detail));
     Ok(pages.try_for_each(|(.., page)| cells.add_page(page, scope))?)
 }
 

@@ -2,6 +2,7 @@
 //!
 //! How many may match is not known beforehand, so a small first round finds out what the whole would cost.
 
+use reqpath_records::SECOND_NS;
 use reqpath_traceql::{Detail, Function, Metric, Query, Sampling, Spans, Steps, Tree};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -9,7 +10,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::plan::Plan;
 use super::reader::{OpenSegment, ReadError};
 use super::task::Work;
+use super::timings::sole_service;
 use super::{Backend, Engine, OUT_OF_TIME, Outcome, Task};
+use crate::format::head::{Part, TimingsPage};
 use crate::format::rows::{ROWS_PER_PAGE, Selection};
 use crate::{Bounds, Coverage, Measured, QueryError, Run, Segment};
 
@@ -30,6 +33,8 @@ const PIECES_PER_STEP_MIN: u64 = 16;
 const SEGMENT_NS: u64 = 100_000;
 const DICTIONARY_BYTE_NS: u64 = 20;
 const ROW_NS: u64 = 150;
+const TIMINGS_NS: u64 = 100_000;
+const TIMINGS_BYTE_NS: u64 = 12;
 
 fn span_ns(detail: Detail, metric: &Metric) -> u64 {
     match detail {
@@ -46,6 +51,17 @@ pub(super) struct Measurement {
     metric: Metric,
     steps: Steps,
     draw: Draw,
+    timings: Timings,
+}
+
+/// What is done with a part whose timings answer the query.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Timings {
+    Read,
+    /// The first round only counts what they would cost.
+    Priced,
+    /// Its spans are read like any others, as a sample of a stated size needs.
+    Unused,
 }
 
 /// One in so many pieces is read, and one in `rows` of their rows. A piece is a commit, or a page of a merged segment.
@@ -126,7 +142,39 @@ impl Measurement {
     }
 
     pub async fn visit(&self, open: &OpenSegment<'_>, outcome: &mut Outcome) -> Result<(), ReadError> {
-        let (plan, Measurement { spans, metric, steps, draw }) = (self.plan(), self);
+        outcome.opening_ns += SEGMENT_NS;
+        let timed = Vec::from_iter(open.head.parts.iter().map(|part| self.timings_of(part)));
+        // Timings are drawn by whole parts, at the rate that the choice of segments has left.
+        let pieces = if open.segment.level == 0 { self.draw.pieces } else { 1 };
+        let (first, stride) = (open.segment.first_sequence / pieces, self.draw.one_in() / pieces);
+        for (number, page) in (first..).zip(&timed).filter_map(|(number, page)| Some((number, (*page)?))) {
+            let is_narrow = sole_service(&self.spans).is_some() || self.spans.sees_only_root();
+            let bytes = if is_narrow { 0 } else { page.timings.end - page.timings.start };
+            outcome.reading_ns += (TIMINGS_NS + bytes * TIMINGS_BYTE_NS) / stride;
+            let last_ns = page.start_ns.max.saturating_add(SECOND_NS);
+            let is_in_time = Bounds { max: last_ns, ..page.start_ns }.overlaps(self.times_ns());
+            if self.timings == Timings::Read && is_in_time && is_drawn(number, stride, 1) {
+                open.tally_timings(page, (&self.spans, &self.metric, self.steps), &mut outcome.tallies).await?;
+            }
+        }
+        match timed.iter().all(Option::is_some) {
+            true => Ok(()),
+            false => self.scan(open, |part| timed.get(part as usize).is_none_or(Option::is_none), outcome).await,
+        }
+    }
+
+    fn timings_of<'a>(&self, part: &'a Part) -> Option<&'a TimingsPage> {
+        let page = part.timings.as_ref().filter(|_| self.timings != Timings::Unused)?;
+        (!self.steps.splits_a_second(page.start_ns.min, page.start_ns.max)).then_some(page)
+    }
+
+    async fn scan(
+        &self,
+        open: &OpenSegment<'_>,
+        reads_part: impl Fn(u32) -> bool,
+        outcome: &mut Outcome,
+    ) -> Result<(), ReadError> {
+        let (plan, Measurement { spans, metric, steps, draw, .. }) = (self.plan(), self);
         let (detail, rests_on_links) = (metric.detail(spans), metric.rests_on_links(spans));
         let (passing, mut cost_ns, mut last_part) = (open.passing(&plan).await?, 0, None);
         for (number, _) in open.head.rows.iter().enumerate().filter(|(_, page)| self.concerns(&page.coverage)) {
@@ -136,7 +184,9 @@ impl Measurement {
             places.iter_mut().zip(passing.places.unwrap_or_default()).for_each(|(drawn, passes)| *drawn &= passes);
             let mut rows = open.rows_for(&plan, number, Selection { places: Some(&places), ..passing }).await?;
             cost_ns += rows.len() as u64 * ROW_NS;
-            rows.retain(|row| plan.admits(&row.summary) && self.concerns(&row.summary.coverage()));
+            rows.retain(|row| {
+                reads_part(row.part) && plan.admits(&row.summary) && self.concerns(&row.summary.coverage())
+            });
             for (row, detail) in rows.iter().map(|row| (row, row.detail_for(detail))) {
                 cost_ns += u64::from(row.summary.spans) * span_ns(detail, metric);
                 if detail > Detail::Root && last_part.replace(row.part) != Some(row.part) {
@@ -148,7 +198,7 @@ impl Measurement {
             open.visit(&rows, detail, |_, trace| tallies.add(spans, metric, *steps, &Tree::new(trace), rests_on_links))
                 .await?;
         }
-        (outcome.opening_ns, outcome.reading_ns) = (outcome.opening_ns + SEGMENT_NS, outcome.reading_ns + cost_ns);
+        outcome.reading_ns += cost_ns;
         Ok(())
     }
 }
@@ -156,7 +206,9 @@ impl Measurement {
 impl<B: Backend> Engine<B> {
     pub(super) async fn measure_all(&self, query: &Query, steps: Steps) -> Result<Measured, QueryError> {
         let metric = query.metric.clone().ok_or_else(|| QueryError::Invalid("this query has no metric".into()))?;
-        let measurement = Measurement { spans: query.spans.clone(), metric, steps, draw: Draw::ALL };
+        let is_timed = metric.follows_from_timings(&query.spans) && !matches!(query.sampling, Sampling::OneIn(_));
+        let timings = if is_timed { Timings::Read } else { Timings::Unused };
+        let measurement = Measurement { spans: query.spans.clone(), metric, steps, draw: Draw::ALL, timings };
         let (outcome, draw) = self.insist(|| self.measure_within_budget(&measurement, query.sampling)).await?;
         if outcome.tallies.has_overflowed() {
             return Err(QueryError::Invalid("there are too many series; group by less, or take longer steps".into()));
@@ -177,7 +229,8 @@ impl<B: Backend> Engine<B> {
         if opening_ns + reading_ns > budget_ns {
             let draw = Draw::of(size.spans / PILOT_SPANS, &size, PILOT_PIECES);
             let draw = Draw { pieces: draw.pieces.max(size.pieces / PILOT_PIECES), ..draw };
-            let pilot = self.measure_in_rounds(all, draw, &runs, 1).await;
+            let timings = if all.timings == Timings::Read { Timings::Priced } else { all.timings };
+            let pilot = self.measure_in_rounds(&Measurement { timings, ..all.clone() }, draw, &runs, 1).await;
             if pilot.tallies.has_overflowed() {
                 return Ok((pilot, draw));
             } else if pilot.unread.is_empty() {

@@ -21,6 +21,7 @@ mod sample;
 mod skip_index;
 mod task;
 mod ties;
+mod timings;
 
 use std::cmp::Reverse;
 

@@ -18,8 +18,8 @@ pub(crate) struct Plan {
     pub(super) row: RowCheck,
     /// `None` if the index and the row decide.
     pub(super) detail: Option<Detail>,
-    /// Some span's status code must pass each. A part's dictionary lists its codes.
-    pub(super) code_tests: Vec<Test>,
+    /// A row that also meets all of these is known to match, though others need their spans read.
+    pub(super) proof: Option<Vec<Clause>>,
 }
 
 /// A trace must have one of these.
@@ -32,8 +32,17 @@ pub(super) struct Clause {
     pub keys: Vec<Fingerprint>,
     /// Sorted.
     pub traces: Vec<TraceId>,
+    pub slow_spans: Vec<SlowSpan>,
     /// Its turn: low if few rows tend to pass, and high if it is dear to check.
     breadth: u8,
+}
+
+/// A span of one service that took at least so long. A trace's row has only its root's duration.
+#[derive(Clone)]
+pub(super) struct SlowSpan {
+    /// It tests only the fields of a sort.
+    pub sorts: Spans,
+    pub least_ns: i64,
 }
 
 /// What a part of a query asks of a trace.
@@ -42,6 +51,8 @@ struct Needs {
     checks: Vec<RowCheck>,
     /// What decides whether that part matches. `None` if only the spans can.
     decided_by: Option<Deciders>,
+    /// If it is undecided: as [`Plan::proof`].
+    proof: Option<Vec<Clause>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -52,11 +63,11 @@ struct Deciders {
 
 impl Plan {
     pub fn new(spans: Spans, start_ns: Bounds) -> Self {
-        let Needs { mut clauses, checks, decided_by } = Needs::of(&spans);
+        let Needs { mut clauses, checks, decided_by, proof } = Needs::of(&spans);
         clauses.iter_mut().for_each(Clause::tidy);
         clauses.sort_by_key(|clause| clause.breadth);
         let detail = decided_by.is_none().then(|| spans.detail());
-        Plan { code_tests: code_tests(&spans), spans, start_ns, clauses, row: RowCheck::All(checks), detail }
+        Plan { spans, start_ns, clauses, row: RowCheck::All(checks), proof: detail.and(proof), detail }
     }
 
     /// Checks all but what only the index or the spans can tell.
@@ -75,7 +86,9 @@ impl Plan {
 
     /// Every trace that matches has one of these, unless there are none.
     pub(super) fn keys(&self) -> &[Fingerprint] {
-        let has_only_keys = |it: &&Clause| it.terms.is_empty() && it.members.is_empty() && it.traces.is_empty();
+        let has_only_keys = |it: &&Clause| {
+            it.terms.is_empty() && it.members.is_empty() && it.traces.is_empty() && it.slow_spans.is_empty()
+        };
         self.clauses.iter().find(has_only_keys).map_or(&[], |clause| &clause.keys)
     }
 }
@@ -85,11 +98,29 @@ impl Clause {
         Clause { terms: terms.into_iter().collect(), breadth, ..Clause::default() }
     }
 
+    fn of_outcomes(terms: impl IntoIterator<Item = Terms>) -> Self {
+        Clause::of_terms(terms.into_iter().chain([Term::unindexed_outcome().alone()]), 1)
+    }
+
+    /// `None` if the test passes a code that has no term.
+    fn of_codes(test: &Test) -> Option<Self> {
+        let Test::Compare(comparison, value) = test else { return None };
+        let code = value.as_whole()?.clamp(0, u16::MAX.into()) as u16;
+        let (least, most) = match comparison {
+            Comparison::Equal => (code, code),
+            Comparison::Greater | Comparison::AtLeast => (code, u16::MAX),
+            Comparison::Less | Comparison::AtMost | Comparison::Unequal => (0, u16::MAX),
+        };
+        let is_rare = !test.passes(&Term::USUAL_CODE.into());
+        is_rare.then(|| Clause::of_outcomes([Term::code(least)..=Term::code(most)]))
+    }
+
     fn or(mut self, other: Clause) -> Self {
         self.terms.extend(other.terms);
         self.members.extend(other.members);
         self.keys.extend(other.keys);
         self.traces.extend(other.traces);
+        self.slow_spans.extend(other.slow_spans);
         Clause { breadth: self.breadth.max(other.breadth), ..self }
     }
 
@@ -140,7 +171,7 @@ impl Clause {
 }
 
 impl Needs {
-    const ANYTHING: Needs = Needs { clauses: Vec::new(), checks: Vec::new(), decided_by: None };
+    const ANYTHING: Needs = Needs { clauses: Vec::new(), checks: Vec::new(), decided_by: None, proof: None };
 
     fn narrowed_by(clause: Clause) -> Self {
         Needs { clauses: vec![clause], ..Needs::ANYTHING }
@@ -153,11 +184,14 @@ impl Needs {
     }
 
     fn undecided(self) -> Self {
-        Needs { decided_by: None, ..self }
+        Needs { decided_by: None, proof: None, ..self }
     }
 
     fn all(parts: impl IntoIterator<Item = Needs>) -> Self {
-        parts.into_iter().fold(Needs { decided_by: Some(Deciders::default()), ..Needs::ANYTHING }, |mut all, part| {
+        let none = Needs { decided_by: Some(Deciders::default()), proof: Some(Vec::new()), ..Needs::ANYTHING };
+        parts.into_iter().fold(none, |mut all, part| {
+            let proof = part.decided_by.map_or(part.proof, |_| Some(Vec::new()));
+            all.proof = all.proof.zip(proof).map(|(proof, more)| [proof, more].concat());
             all.clauses.extend(part.clauses);
             all.checks.extend(part.checks);
             let both = all.decided_by.zip(part.decided_by);
@@ -180,7 +214,7 @@ impl Needs {
         let clauses = first.into_iter().chain(last.filter(|_| parts.iter().any(|it| it.clauses.len() > 1))).collect();
         let check = RowCheck::Any(parts.into_iter().map(|part| RowCheck::All(part.checks)).collect());
         let decided_by = (index || row).then_some(Deciders { index, row });
-        Needs { clauses, checks: vec![check], decided_by }
+        Needs { clauses, checks: vec![check], decided_by, proof: None }
     }
 
     fn of(spans: &Spans) -> Self {
@@ -223,7 +257,7 @@ impl Needs {
             RowCheck::Any(parts) => Needs::any(parts.iter().cloned().map(Needs::of_row)).clauses,
             _ => Vec::new(),
         };
-        Needs { clauses, checks: vec![check], decided_by: Some(Deciders { index: false, row: true }) }
+        Needs { clauses, checks: vec![check], decided_by: Some(Deciders { index: false, row: true }), proof: None }
     }
 
     /// One span must meet all of these.
@@ -240,6 +274,7 @@ impl Needs {
             member(Field::Service, |field| if let Field::Label(key) = field { Some(key) } else { None }),
             member(Field::CalleeService, |field| if let Field::CalleeLabel(key) = field { Some(key) } else { None }),
         ];
+        let narrower = Needs::of_service(&conjuncts);
         let mut take = |field: Field| {
             let place = conjuncts.iter().position(|it| equality(it).is_some_and(|it| *it.0 == field))?;
             equality(conjuncts.remove(place)).map(|(_, text)| hash_text(text))
@@ -253,7 +288,31 @@ impl Needs {
         };
         let others = conjuncts.into_iter().map(Needs::of_conjunct);
         let parts = Vec::from_iter(operation.into_iter().chain(members.into_iter().flatten()).chain(others));
-        if parts.len() > 1 { Needs::all(parts).undecided() } else { Needs::all(parts) }
+        let mut needs = if parts.len() > 1 { Needs::all(parts).undecided() } else { Needs::all(parts) };
+        if let Some(Needs { clauses, proof, .. }) = narrower {
+            needs.clauses.extend(clauses);
+            needs.proof = proof;
+        }
+        needs
+    }
+
+    /// If one span of a named service must be an error, which the index has, or slow, which timings tell.
+    fn of_service(conjuncts: &[&Expr]) -> Option<Self> {
+        let service = conjuncts.iter().filter_map(|it| equality(it)).find(|it| *it.0 == Field::Service)?.1;
+        let (service, least_ns) = (hash_text(service), conjuncts.iter().find_map(|it| least_duration_ns(it)));
+        if !conjuncts.contains(&&Field::Status.is(Status::Error)) {
+            let of_sort = conjuncts.iter().filter(|it| it.fields().into_iter().all(Field::is_of_sort));
+            let sorts = Spans::Filter(Expr::All(of_sort.map(|&it| it.clone()).collect()));
+            let slow_spans = vec![SlowSpan { sorts, least_ns: least_ns? }];
+            return Some(Needs::narrowed_by(Clause { slow_spans, breadth: 9, ..Clause::default() }));
+        }
+        let (least, most) = (Term::error(service, least_ns), Term::error(service, Some(i64::MAX)));
+        let sure = Clause::of_terms([if least_ns.is_some() { least.next() } else { least }..=most.next()], 0);
+        let asks_no_more = conjuncts.len() == 2 + usize::from(least_ns.is_some());
+        Some(Needs {
+            proof: asks_no_more.then(|| vec![sure]),
+            ..Needs::narrowed_by(Clause::of_outcomes([least..=most]))
+        })
     }
 
     fn of_conjunct(conjunct: &Expr) -> Self {
@@ -274,8 +333,9 @@ impl Needs {
             | (Expr::Test(Field::ErrorType, Test::Compare(..) | Test::Matches(..) | Test::Exists(true)), _) => {
                 checked(RowCheck::HasError)
             }
-            (Expr::Test(Field::Duration, Test::Compare(Comparison::Greater | Comparison::AtLeast, least)), _) => {
-                least.as_whole().map_or(Needs::ANYTHING, |least_ns| checked(RowCheck::MayHoldSpanOf(least_ns)))
+            _ if let Some(least_ns) = least_duration_ns(conjunct) => checked(RowCheck::MayHoldSpanOf(least_ns)),
+            (Expr::Test(Field::HttpCode | Field::OtherCode, test), _) => {
+                Clause::of_codes(test).map_or(Needs::ANYTHING, Needs::narrowed_by)
             }
             // A clause with nothing in it, which no row meets.
             (Expr::Test(Field::Absent(_), test), _) if !test.passes(&Value::Nil) => {
@@ -286,19 +346,16 @@ impl Needs {
     }
 }
 
-fn code_tests(spans: &Spans) -> Vec<Test> {
-    let of_code = |conjunct: &Expr| match conjunct {
-        Expr::Test(Field::HttpCode | Field::OtherCode, test @ Test::Compare(..)) => Some(test.clone()),
+fn least_duration_ns(condition: &Expr) -> Option<i64> {
+    match condition {
+        Expr::Test(Field::Duration, Test::Compare(Comparison::Greater | Comparison::AtLeast, least)) => {
+            least.as_whole()
+        }
         _ => None,
-    };
-    match spans {
-        Spans::Filter(condition) => condition.conjuncts().into_iter().filter_map(of_code).collect(),
-        Spans::All(parts) | Spans::Pipeline(parts) => parts.iter().flat_map(code_tests).collect(),
-        _ => Vec::new(),
     }
 }
 
-fn equality(condition: &Expr) -> Option<(&Field, &str)> {
+pub(super) fn equality(condition: &Expr) -> Option<(&Field, &str)> {
     match condition {
         Expr::Test(field, Test::Compare(Comparison::Equal, Value::Text(text))) => Some((field, text)),
         _ => None,

@@ -9,7 +9,7 @@ use futures::future::try_join;
 use parking_lot::Mutex;
 use reqpath_blobs::BlobId;
 use reqpath_records::{Fingerprint, Name, Trace};
-use reqpath_traceql::{Detail, Test, Value};
+use reqpath_traceql::Detail;
 
 use super::cache::Cache;
 use super::plan::{Clause, Plan};
@@ -126,7 +126,7 @@ impl Reader {
 }
 
 pub(crate) struct OpenSegment<'a> {
-    reader: &'a Reader,
+    pub(super) reader: &'a Reader,
     pub segment: &'a Segment,
     pub head: Arc<Head>,
 }
@@ -144,12 +144,23 @@ impl RowSet {
         self.0.get_mut(row as usize / 8).into_iter().for_each(|byte| *byte |= 1 << (row % 8));
     }
 
+    pub fn remove(&mut self, row: u32) {
+        self.0.get_mut(row as usize / 8).into_iter().for_each(|byte| *byte &= !(1 << (row % 8)));
+    }
+
     fn keep(&mut self, bitmap: &[u8]) {
         self.0.iter_mut().zip(bitmap).for_each(|(byte, kept)| *byte &= kept);
     }
 
     fn add_all(&mut self, other: RowSet) {
         self.0.iter_mut().zip(other.0).for_each(|(byte, more)| *byte |= more);
+    }
+
+    /// Takes out the rows that the other has too, and returns those.
+    pub fn split_off(&mut self, mut other: RowSet) -> RowSet {
+        other.keep(&self.0);
+        self.0.iter_mut().zip(&other.0).for_each(|(byte, taken)| *byte &= !taken);
+        other
     }
 
     /// `None` if it has no row of the page.
@@ -210,7 +221,7 @@ impl OpenSegment<'_> {
     }
 
     /// A page that is kept as it is stored, since it is quick to decode.
-    async fn page(&self, extent: &Extent) -> Result<Arc<Vec<u8>>, ReadError> {
+    pub(super) async fn page(&self, extent: &Extent) -> Result<Arc<Vec<u8>>, ReadError> {
         self.reader.cached(&self.reader.pages, self.segment.blob, extent, 1, |page| Ok(page.to_vec())).await
     }
 
@@ -237,7 +248,7 @@ impl OpenSegment<'_> {
         pages.iter().map(page).collect()
     }
 
-    fn no_rows(&self) -> RowSet {
+    pub fn no_rows(&self) -> RowSet {
         RowSet(vec![0; self.head.rows.len() * ROWS_PER_PAGE / 8])
     }
 
@@ -254,11 +265,15 @@ impl OpenSegment<'_> {
 
     /// The rows that meet all of the plan's clauses.
     pub async fn passing(&self, plan: &Plan) -> Result<RowSet, ReadError> {
+        self.meeting_all(&plan.clauses).await
+    }
+
+    pub(super) async fn meeting_all(&self, clauses: &[Clause]) -> Result<RowSet, ReadError> {
         let (mut rows, incomplete) = (self.matching(&[]).await?, Term::new(Field::Complete, 0));
         // The index of such a segment was made before the stamp that made its traces late.
         let misleads =
             |it: &Clause| self.segment.hides_lateness() && it.terms.iter().any(|it| it.contains(&incomplete));
-        for clause in plan.clauses.iter().filter(|clause| !misleads(clause)) {
+        for clause in clauses.iter().filter(|clause| !misleads(clause)) {
             rows.keep(&self.meeting(clause).await?.0);
             if !has_any(&rows.0) {
                 break;
@@ -267,13 +282,19 @@ impl OpenSegment<'_> {
         Ok(rows)
     }
 
-    async fn meeting(&self, Clause { terms, members, keys, traces, .. }: &Clause) -> Result<RowSet, ReadError> {
+    async fn meeting(
+        &self,
+        Clause { terms, members, keys, traces, slow_spans, .. }: &Clause,
+    ) -> Result<RowSet, ReadError> {
         let mut rows = self.matching(std::slice::from_ref(terms)).await?;
         if !members.is_empty() {
             rows.add_all(self.passing_through(members).await?);
         }
         if !keys.is_empty() {
             rows.add_all(self.holding(keys).await?);
+        }
+        for slow_span in slow_spans {
+            rows.add_all(self.may_take(slow_span).await?);
         }
         if !traces.is_empty() {
             self.add_rows(&mut rows.0, |row| traces.binary_search(&row.summary.id).is_ok()).await?;
@@ -307,6 +328,9 @@ impl OpenSegment<'_> {
                 let first = ranges.get(ranges.partition_point(|range| range.end() < terms.start()));
                 first.is_some_and(|range| range.start() <= terms.end())
             };
+            if !self.head.indexes_outcomes && wanted(&Term::unindexed_outcome().alone()) {
+                continue;
+            }
             let mut met = vec![0; bytes];
             if wanted(&Term::unknown_client().alone()) && self.sorts().await?.iter().any(Sort::lacks_client) {
                 self.add_rows(&mut met, |row| row.summary.client.is_none()).await?;
@@ -364,22 +388,6 @@ impl OpenSegment<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Leaves out the rows of parts that lack a status code which the plan needs. Each part's rows are neighbours.
-    pub async fn with_needed_codes(&self, plan: &Plan, rows: Vec<Row>) -> Result<Vec<Row>, ReadError> {
-        if plan.code_tests.is_empty() {
-            return Ok(rows);
-        }
-        let mut kept = Vec::new();
-        for of_part in rows.chunk_by(|a, b| a.part == b.part) {
-            let dictionary = self.dictionary(self.head.part(of_part[0].part)?).await?;
-            let is_met = |test: &Test| dictionary.status_codes().any(|code| test.passes(&Value::Int(code.into())));
-            if plan.code_tests.iter().all(is_met) {
-                kept.extend_from_slice(of_part);
-            }
-        }
-        Ok(kept)
     }
 
     async fn bodies(&self, rows: &[Row]) -> Result<Bodies, ReadError> {

@@ -20,7 +20,7 @@ use super::plan::{Clause, Plan};
 use super::reader::{OpenSegment, ReadError, Reader};
 use crate::format::body::{Dictionary, StoredMember, WantedMember};
 use crate::format::draft::sorted;
-use crate::format::index::{Field, Term, for_each_list};
+use crate::format::index::{Field, Term, Terms, for_each_list};
 use crate::format::rows::{Row, Selection};
 use crate::{Segment, TraceSummary};
 
@@ -79,9 +79,13 @@ pub(super) struct Probe<'a> {
 impl<'a> Probe<'a> {
     pub fn new(plan: &'a Plan) -> Self {
         let condition = |clause: &'a Clause| {
-            // A range of methods begins with its unqualified term, which has a key of its own.
-            let keys = clause.terms.iter().map(|terms| key_of(*terms.start())).collect::<Option<_>>()?;
-            (clause.keys.is_empty() && clause.traces.is_empty()).then_some((keys, &clause.members[..]))
+            // The terms of a range differ only in their qualifiers, and the unqualified term has a key of its own.
+            let key = |terms: &Terms| {
+                key_of(if terms.start() == terms.end() { *terms.start() } else { terms.start().unqualified() })
+            };
+            let keys = clause.terms.iter().map(key).collect::<Option<_>>()?;
+            (clause.keys.is_empty() && clause.traces.is_empty() && clause.slow_spans.is_empty())
+                .then_some((keys, &clause.members[..]))
         };
         Probe { conditions: plan.clauses.iter().filter_map(condition).collect(), marks: Marks::needed_by(plan) }
     }
@@ -123,6 +127,7 @@ impl SkipIndex {
             })?;
         }
         let all = rows.into_iter().fold(Marks::default(), Marks::union);
+        entries.extend(key_of(Term::unindexed_outcome()).filter(|_| !open.head.indexes_outcomes).map(|key| (key, all)));
         Ok(SkipIndex::new(entries, all, false))
     }
 

@@ -453,22 +453,28 @@ impl Task {
         after: Option<SearchCursor>,
         outcome: &mut Outcome,
     ) -> Result<(), ReadError> {
-        let matching = open.passing(plan).await?;
+        let mut unproven = open.passing(plan).await?;
+        let proven = match &plan.proof {
+            Some(proof) => unproven.split_off(open.meeting_all(proof).await?),
+            None => open.no_rows(),
+        };
         let pages = open.head.rows.iter().enumerate().filter(|(_, page)| self.concerns(&page.coverage));
-        let pages =
-            pages.filter_map(|(number, page)| Some((page.coverage.start_ns.max, number, matching.in_page(number)?)));
-        let mut pages: Vec<_> = pages.collect();
+        let mut pages = Vec::from_iter(pages.flat_map(|(number, page)| {
+            [(&proven, false), (&unproven, plan.detail.is_some())].into_iter().filter_map(move |(rows, reads_spans)| {
+                Some((page.coverage.start_ns.max, number, rows.in_page(number)?, reads_spans))
+            })
+        }));
         pages.sort_by_key(|&(newest_ns, ..)| Reverse(newest_ns));
         let Bounds { min, max } = plan.start_ns;
         let (mut oldest_ns, max) = (outcome.keep_newest(limit), after.map_or(max, |after| max.min(after.start_ns)));
-        for (newest_ns, number, selection) in pages {
+        for (newest_ns, number, selection, reads_spans) in pages {
             if oldest_ns > Some(newest_ns) {
                 break;
             }
             let start_ns = Some(Bounds { min: oldest_ns.map_or(min, |oldest_ns| min.max(oldest_ns)), max });
             let mut rows = open.rows_for(plan, number, Selection { start_ns, ..selection }).await?;
             rows.retain(|row| plan.admits(&row.summary) && after.is_none_or(|after| row.summary.cursor() < after));
-            if plan.detail.is_some() {
+            if reads_spans {
                 rows = newest_admitted(open, plan, rows, limit).await?;
             }
             if !rows.is_empty() {
@@ -501,7 +507,7 @@ async fn newest_admitted(
 /// The rows whose traces pass the check of their spans.
 async fn admitted(open: &OpenSegment<'_>, plan: &Plan, mut rows: Vec<Row>) -> Result<Vec<Row>, ReadError> {
     rows.sort_by_key(|row| (row.part, row.body.start));
-    let (rows, mut admitted) = (open.with_needed_codes(plan, rows).await?, Vec::new());
+    let mut admitted = Vec::new();
     let check = |row: &Row, trace: &Trace| admitted.extend(plan.admits_spans(trace).then(|| row.clone()));
     open.visit(&rows, plan.detail.unwrap_or(Detail::Whole), check).await?;
     Ok(admitted)

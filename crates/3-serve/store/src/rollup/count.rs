@@ -51,11 +51,9 @@ struct Class {
 }
 
 impl Cells {
-    /// For traces that were read back.
     pub fn counted(table: &SpanTable, has_fifth_level: bool) -> Self {
-        let (mut counter, mut cells) = (Counter::new(table, has_fifth_level), Cells::default());
-        (0..table.trace_count()).for_each(|trace| counter.add(trace, &TraceSummary::in_table(table, trace)));
-        for (.., page) in counter.finish() {
+        let mut cells = Cells::default();
+        for (.., page) in Counter::pages_of(table, has_fifth_level) {
             cells.add_page(&page, &Scope::Everything).expect("it was just written");
         }
         cells
@@ -95,6 +93,13 @@ impl<'a> Counter<'a> {
             has_read_request: Vec::new(),
             walker: Walker::default(),
         }
+    }
+
+    /// For traces that were read back.
+    pub fn pages_of(table: &'a SpanTable, has_fifth_level: bool) -> Vec<Page> {
+        let mut counter = Counter::new(table, has_fifth_level);
+        (0..table.trace_count()).for_each(|trace| counter.add(trace, &TraceSummary::in_table(table, trace)));
+        counter.finish()
     }
 
     pub fn finish(self) -> Vec<Page> {

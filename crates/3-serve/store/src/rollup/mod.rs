@@ -165,12 +165,19 @@ impl Scope<'_> {
         !matches!(self, Scope::Window(window) if !window.start_ns().overlaps(start_ns))
     }
 
+    pub fn has(&self, detail: Detail) -> bool {
+        !matches!(self, Scope::Window(window) if !window.details().contains(&detail))
+    }
+
     fn wants_service(&self, service: &str) -> bool {
-        !matches!(self, Scope::Window(window) if window.query.service.as_ref().is_some_and(|it| it != service))
+        let Scope::Window(window) = self else { return true };
+        window.is_recounted() || window.query.service.as_ref().is_none_or(|it| it == service)
     }
 
     fn wants(&self, fact: &Fact) -> bool {
         match (fact, self) {
+            // There the labels have chosen the traces, all of whose members count.
+            (_, Scope::Window(window)) if window.is_recounted() => true,
             (_, Scope::Window(window)) if window.query.about == About::Route => match fact {
                 Fact::Spans(site) => window.query.method.as_deref() == Some(site.method.as_str()),
                 other => matches!(other, Fact::Listens(_)),

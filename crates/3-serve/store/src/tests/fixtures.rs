@@ -52,6 +52,15 @@ fn segments_of_every_version_are_read_searched_summed_and_merged() {
             assert_eq!(rollups::lasting_part(stored), rollups::lasting_part(rollup.clone()));
             rig.merge_all();
         }
+        // The index of these segments has no errors, also once they are merged with one that does.
+        rig.now_ns += 60 * SECOND_NS;
+        rig.advance(SECOND_NS, 50);
+        for _ in 0..2 {
+            traceql::check_outcomes(&rig);
+            rig.make_skip_indexes();
+            traceql::check_outcomes(&rig);
+            rig.merge_all();
+        }
     }
 }
 

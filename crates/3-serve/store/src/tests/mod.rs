@@ -12,8 +12,9 @@ mod retention;
 mod rollups;
 mod running;
 mod slow_store;
+mod timings;
 mod traceql;
-mod traffic;
+pub(crate) mod traffic;
 
 use futures::executor::block_on;
 use reqpath_blobs::NewBlob;
@@ -122,6 +123,22 @@ impl Rig {
     fn merge_all(&mut self) {
         let job = Job { action: Action::Merge, inputs: self.table().visible().collect() };
         self.apply(self.prepare(&job));
+    }
+
+    /// A copy in which no span can be decoded.
+    fn without_dictionaries(&self) -> Rig {
+        let (copy, store) = (Rig::new(0), self.store.backend().store.read());
+        let damaged = |segment: Segment| {
+            let mut bytes = store.blobs[&segment.blob].to_vec();
+            let head = Pieces::from(store.blobs[&segment.blob].clone()).head(&segment).unwrap();
+            head.parts.iter().for_each(|it| bytes[it.dictionary.start as usize..it.dictionary.end as usize].fill(0xff));
+            (segment.blob, bytes.into())
+        };
+        let mut damaged_store = copy.store.backend().store.write();
+        (damaged_store.table, damaged_store.blobs) =
+            (store.table.clone(), store.table.visible().map(damaged).collect());
+        drop(damaged_store);
+        copy
     }
 
     fn make_skip_indexes(&self) {

@@ -1,20 +1,21 @@
 #[path = "../../../traceql/tests/drawn/mod.rs"]
-mod drawn;
+pub(super) mod drawn;
 
 use std::cmp::Reverse;
 
 use drawn::Drawn;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use reqpath_records::PlacedSpan;
 use reqpath_traceql::{Detail, Field, Query, Steps, Tree, parse};
 
 use super::*;
 use crate::format::rows::Selection;
 
-const STEPS: Steps =
+pub(super) const STEPS: Steps =
     Steps { from_ns: START_NS - 3 * SECOND_NS, until_ns: START_NS + 7 * SECOND_NS, step_ns: 4 * SECOND_NS };
 
-fn query(text: &str) -> Query {
+pub(super) fn query(text: &str) -> Query {
     parse(text, &[]).unwrap().query
 }
 
@@ -48,6 +49,51 @@ fn drawn_queries_agree_with_a_plain_evaluation_of_the_export() {
             drawn.check_series(&traces, STEPS, &tallies.into_series(&query.metric.unwrap(), STEPS, 1, usize::MAX).0);
         }
     });
+}
+
+/// Searches that the index's terms of errors and status codes serve.
+pub(super) fn check_outcomes(rig: &Rig) {
+    let mut traces = rig.published.clone();
+    traces.sort_by_key(|trace| Reverse((trace.root().start_ns, trace.id)));
+    let check = |condition: String, holds: &dyn Fn(&PlacedSpan) -> bool| {
+        let filter = Filter { query: Some(query(&format!("{{ {condition} }}")).spans), ..Filter::default() };
+        for limit in [3, 2_000] {
+            let found = block_on(rig.store.search(&Search { filter: filter.clone(), limit, after: None })).unwrap();
+            let expected = traces.iter().filter(|trace| trace.spans.iter().any(holds)).take(limit);
+            assert!(found.traces.iter().map(|it| it.id).eq(expected.map(|it| it.id)), "{condition}");
+        }
+    };
+    let (is_error, errors) = (
+        |it: &PlacedSpan| it.span.failed() && it.span.instance.service().as_str() == "s2",
+        ".service.name = `s2` && status = error",
+    );
+    let duration_ns = |placed: &PlacedSpan| Some(placed.end_ns? - placed.start_ns);
+    let durations_ns =
+        Vec::from_iter(traces.iter().flat_map(|it| &it.spans).filter(|it| is_error(it)).filter_map(duration_ns));
+    assert!(durations_ns.len() > 2);
+    check(errors.into(), &is_error);
+    check(format!("{errors} && name = `GET /m1`"), &|it| is_error(it) && it.span.method.as_str() == "GET /m1");
+    for &ns in durations_ns.iter().take(6) {
+        check(format!("{errors} && duration > {ns}ns"), &|it| is_error(it) && duration_ns(it) > Some(ns));
+        check(format!("{errors} && duration >= {ns}ns"), &|it| is_error(it) && duration_ns(it) >= Some(ns));
+    }
+    for (test, codes) in
+        [("= 500", 500..501), ("> 404", 405..600), (">= 200", 200..600), ("!= 200", 201..600), ("= 418", 418..419)]
+    {
+        check(format!("span.http.response.status_code {test}"), &|it| codes.contains(&it.span.status));
+    }
+}
+
+#[test]
+fn errors_and_status_codes_are_found_by_the_index() {
+    let mut rig = Rig::new(45);
+    (0..20).for_each(|commit| rig.advance(SECOND_NS / 2, if commit == 4 { 700 } else { 9 }));
+    rig.at_every_stage(check_outcomes);
+    let slow_errors = query("{ .service.name = `s2` && status = error && duration > 0ns }");
+    let search = |spans| Search { filter: Filter { query: Some(spans), ..Filter::default() }, limit: 50, after: None };
+    let searches = [slow_errors, query("{ span.http.response.status_code = 418 }")].map(|it| search(it.spans));
+    let answers = |rig: &Rig| searches.each_ref().map(|it| block_on(rig.store.search(it)).unwrap());
+    assert_eq!(answers(&rig.without_dictionaries()), answers(&rig));
 }
 
 #[test]

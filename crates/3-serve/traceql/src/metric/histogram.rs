@@ -18,7 +18,7 @@ pub(super) struct Histogram {
 
 /// A float's leading bits are its logarithm, roughly.
 #[inline]
-fn bucket_of(value: f64) -> i32 {
+pub(super) fn bucket_of(value: f64) -> i32 {
     let place = ((value.abs() as f32).to_bits() >> SHIFT).saturating_sub((SMALLEST.to_bits() >> SHIFT) - 1) as i32;
     if value < 0.0 { -place } else { place }
 }
@@ -40,12 +40,12 @@ impl Histogram {
     }
 
     #[inline]
-    pub fn add(&mut self, value: f64) {
-        let bucket = bucket_of(value);
+    pub fn add(&mut self, bucket: i32, count: u32) {
         if bucket.wrapping_sub(self.first) as usize >= self.counts.len() {
             self.cover(bucket - SPARE_BUCKETS, bucket + SPARE_BUCKETS);
         }
-        self.counts[(bucket - self.first) as usize] += 1;
+        let sum = &mut self.counts[(bucket - self.first) as usize];
+        *sum = sum.saturating_add(count);
     }
 
     /// Makes room for the buckets from `first` to just before `end`.

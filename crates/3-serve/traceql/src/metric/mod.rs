@@ -2,6 +2,7 @@
 
 mod histogram;
 mod series;
+mod timing;
 
 use std::collections::hash_map::Entry;
 
@@ -11,9 +12,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Field, Function, Metric, Node, Spans, Tree, Value};
-use histogram::Histogram;
+use histogram::{Histogram, bucket_of};
 
 pub use series::Series;
+pub use timing::Timing;
 
 /// Of one query's tallies in one place.
 const BYTES_MAX: usize = 128 << 20;
@@ -34,7 +36,7 @@ impl Steps {
     }
 
     #[inline]
-    fn holding(self, time_ns: i64) -> Option<u32> {
+    pub fn holding(self, time_ns: i64) -> Option<u32> {
         (self.from_ns..self.until_ns).contains(&time_ns).then(|| ((time_ns - self.from_ns) / self.step_ns) as u32)
     }
 
@@ -187,7 +189,7 @@ impl Table {
         };
         let Some(value) = value else { return false };
         let span = Example { value, trace: node.trace.id, start_ns: placed.start_ns };
-        let series = metric.by.iter().fold(0, |hash, field| mix(hash, field.it.fingerprint(node)));
+        let series = metric.series_of(node);
         let labels = || metric.by.iter().map(|field| field.it.read(node));
         match &metric.function {
             Function::Histogram(_) => {
@@ -230,21 +232,42 @@ impl Table {
 
     #[inline]
     fn count(&mut self, place: (u64, u32), labels: impl FnOnce() -> Vec<Value<'static>>, span: Example, ranks: bool) {
+        self.change(place, labels, span, |cell| {
+            (cell.count, cell.sum, cell.min) = (cell.count + 1, cell.sum + span.value, cell.min.min(span.value));
+            if ranks {
+                cell.histogram.add(bucket_of(span.value), 1);
+            }
+        });
+    }
+
+    /// Adds spans to a cell, given the greatest of them, and keeps the table's size up to date.
+    #[inline]
+    fn change(
+        &mut self,
+        place: (u64, u32),
+        labels: impl FnOnce() -> Vec<Value<'static>>,
+        greatest: Example,
+        add: impl FnOnce(&mut Cell),
+    ) {
         let cell = self.cells.entry(place).or_insert_with(|| {
             self.bytes += size_of::<Cell>();
             if let Entry::Vacant(entry) = self.labels.entry(place.0) {
                 self.bytes += LABEL_BYTES * entry.insert(labels()).len();
             }
-            Cell { count: 0, sum: 0.0, min: span.value, greatest: span, histogram: Histogram::default() }
+            Cell { count: 0, sum: 0.0, min: greatest.value, greatest, histogram: Histogram::default() }
         });
-        (cell.count, cell.sum, cell.min) = (cell.count + 1, cell.sum + span.value, cell.min.min(span.value));
-        if span > cell.greatest {
-            cell.greatest = span;
+        if greatest > cell.greatest {
+            cell.greatest = greatest;
         }
-        if ranks {
-            let before = cell.histogram.bytes();
-            cell.histogram.add(span.value);
-            self.bytes += cell.histogram.bytes() - before;
-        }
+        let before = cell.histogram.bytes();
+        add(cell);
+        self.bytes += cell.histogram.bytes() - before;
+    }
+}
+
+impl Metric {
+    #[inline]
+    fn series_of(&self, node: &Node) -> u64 {
+        self.by.iter().fold(0, |hash, field| mix(hash, field.it.fingerprint(node)))
     }
 }

@@ -1,16 +1,18 @@
 //! A metric's series.
 
-use reqpath_records::{MILLISECOND_NS, TraceId};
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, TraceId};
 use reqpath_traceql::{self as traceql, Function, Query, Steps};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Answered, Attribute, Question, up_to};
+use crate::Period;
 use crate::problem::Problem;
 use crate::reads::Unread;
 use crate::sources::Sources;
 use crate::status_snapshot::StatusSnapshot;
 
+const SECOND_MS: i64 = 1_000;
 const USUAL_STEPS: u64 = 60;
 pub(crate) const STEPS_MAX: usize = 1_000;
 const USUAL_SERIES: usize = 20;
@@ -126,6 +128,21 @@ fn unit(query: &Query) -> Unit {
     }
 }
 
+/// The period and its step. Steps of whole seconds begin on whole seconds, where stored timings can answer.
+fn laid_out(asked: Period, question: &Question, is_live: bool) -> (Period, i64) {
+    let mut whole = asked.widened(SECOND_NS);
+    // The present second has no final trace yet, and would be a step of its own.
+    if is_live && question.until.is_none() {
+        whole.until_ms = asked.until_ms / SECOND_MS * SECOND_MS;
+    }
+    let usual_ms = match (asked.length_ms() as u64).div_ceil(USUAL_STEPS) {
+        short @ ..1_000 => short,
+        _ => (whole.length_ms() as u64).div_ceil(USUAL_STEPS).next_multiple_of(SECOND_MS as u64),
+    };
+    let step_ms = question.step.map_or(usual_ms as i64, |step| step.0 / MILLISECOND_NS);
+    (if step_ms % SECOND_MS == 0 && whole.length_ms() > 0 { whole } else { asked }, step_ms)
+}
+
 pub(super) async fn add_to(
     answer: &mut Answered,
     sources: &Sources,
@@ -134,9 +151,9 @@ pub(super) async fn add_to(
     status_snapshot: &StatusSnapshot,
     unread: &Unread,
 ) -> Result<(), Problem> {
-    let (period, limit) = (answer.period, up_to("limit", question.limit, USUAL_SERIES, SERIES_MAX)?);
-    let usual_step_ms = (period.length_ms() as u64).div_ceil(USUAL_STEPS) as i64;
-    let step_ms = question.step.map_or(usual_step_ms, |step| step.0 / MILLISECOND_NS);
+    let limit = up_to("limit", question.limit, USUAL_SERIES, SERIES_MAX)?;
+    let (period, step_ms) = laid_out(answer.period, question, status_snapshot.settled_until_ms(0).is_some());
+    answer.period = period;
     let steps = Steps { from_ns: period.since_ns(), until_ns: period.until_ns(), step_ns: step_ms * MILLISECOND_NS };
     let measured = sources.measure(query, steps, limit, unread).await?;
     answer.unsure_share = measured.unsure_share;

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use reqpath_records::{Exchange, Form, Inference, Instance, Kind, Name, PlacedSpan, Protocol, Span, SpanId, Trace};
+use reqpath_records::{
+    Exchange, Form, Inference, Instance, Kind, Name, PlacedSpan, Protocol, Span, SpanId, Trace, TraceId,
+};
 
 use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, OfInstance, OfOperation, OfPart, Shape, flag};
 use crate::TraceSummary;
@@ -24,7 +26,6 @@ pub(crate) struct Skimmer {
 #[derive(Clone, Copy)]
 struct Operation {
     service: u32,
-    /// Only its service is real.
     instance: Instance,
     method: Name,
     kind: Kind,
@@ -32,11 +33,17 @@ struct Operation {
     dialect: Option<(Option<Protocol>, Option<Exchange>)>,
 }
 
-fn stand_in(service: Name) -> Instance {
+/// Only its service is real.
+pub(crate) fn stand_in(service: Name) -> Instance {
     Instance::new(service, service, service)
 }
 
-fn blank(instance: Instance, kind: Kind, method: Name) -> PlacedSpan {
+pub(crate) fn blank_trace(id: TraceId, spans: Vec<PlacedSpan>) -> Trace {
+    let (sealed_ns, confidence, doubt, reasons, notes, caused_by, first_failure) = Default::default();
+    Trace { id, sealed_ns, confidence, doubt, reasons, notes, caused_by, first_failure, spans }
+}
+
+pub(crate) fn blank(instance: Instance, kind: Kind, method: Name) -> PlacedSpan {
     let span = Span::new(SpanId(0), instance, kind, method, 0);
     PlacedSpan {
         span,
@@ -67,13 +74,6 @@ impl Operation {
     }
 }
 
-impl Dictionary {
-    /// Of all spans of its part, with repeats.
-    pub fn status_codes(&self) -> impl Iterator<Item = u16> {
-        self.shapes.iter().flatten().map(|shape| shape.status)
-    }
-}
-
 impl Skimmer {
     /// For a trace in which no span failed.
     pub fn root(&mut self, summary: &TraceSummary) -> &Trace {
@@ -82,8 +82,7 @@ impl Skimmer {
         spans.clear();
         let end_ns = duration_ns.map(|duration_ns| start_ns.saturating_add(duration_ns));
         spans.push(PlacedSpan { start_ns, end_ns, ..blank(stand_in(entry.service), entry.kind, entry.method) });
-        let (sealed_ns, confidence, doubt, reasons, notes, caused_by, first_failure) = Default::default();
-        self.trace.insert(Trace { id, sealed_ns, confidence, doubt, reasons, notes, caused_by, first_failure, spans })
+        self.trace.insert(blank_trace(id, spans))
     }
 
     /// Published. `None` for the rare trace that must be decoded whole.
