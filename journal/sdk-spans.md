@@ -17,4 +17,31 @@ A request that fails before it sends any header has its id only in the SDK. It i
 `.ci/checks/sdks` has Flask export over gRPC and Node over HTTP with JSON, through TLS, beside live agents. All 20 ids from the error log open one tree, ten of them with no header.
 Forty batches that a node had answered were read after it was killed. The receiver has not been measured under load, and is not in the simulated fault tests.
 
-The parser and the receiver have fuzz targets, but only their seeded mutation tests have been run. conda-forge has no Grafana, so Tempo's routes are tested only with the requests in its source.
+conda-forge has no Grafana, on two tries, so Tempo's routes are tested only with the requests in its source.
+
+## Fuzzing
+
+Eight minutes each on one core, with overflow checks and no sanitizer: 867,000 queries and 24 million requests. Neither run found a fault.
+
+The receiver's target only decoded, so it was first made to read back and place what it takes. A seed that was written for that did find one, which the run missed though it had a seed nested 40 deep.
+A value nested 49 or 50 deep passed when its span was decoded alone, and was acknowledged. Inside its three outer messages it passed protobuf's limit, and its trace could never be read. Reading now goes level by level too.
+
+## Parents as evidence for the matcher: not built
+
+The header already gives most of it: a request and its calls share a trace id, which the agent notices. An SDK's parents would add three cases.
+Those are the first call of a request that came with no header, several requests of one trace in one process, and calls with no header.
+
+The evidence comes too late. An SDK exports a span after its end, every 5 s by default, and a trace is final after about 1 s. Only the last option was built.
+
+| Option | Against it |
+| --- | --- |
+| Linking waits for the SDK | Every trace through such a service is final 5 s later, and 30 s later while an exporter retries |
+| Link a final trace again | A final trace never changes, and exports rely on that |
+| Use the parents as labelled history, to rate later links | It costs no time, and is the one to build. See below |
+| **Hold each link against the parents when the trace is read** | The reader learns of a wrong link, but searches, roll-ups and ratings do not |
+
+Labelled history needs three things:
+
+1. A record of a call's header and its request's header or port and times, made from each trace's spans once all its ancestors have come. Exporters split a trace between batches.
+2. A way into the host's part of the ingest log, since linking must replay from that log alone. Resources name hosts and pods otherwise than agents do, so the agent should receive OTLP itself and add the record to its batches.
+3. Some 30 s of each instance's links kept by header, to score them and feed the track record of their class.

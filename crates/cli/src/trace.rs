@@ -167,6 +167,8 @@ fn notes(span: &SpanView, is_first_failure: bool, is_delivered: bool) -> String 
         is_first_failure.then(|| "FIRST FAILURE".into()),
         (span.error == Some(true) && !is_first_failure).then(|| "failed".into()),
         unsure.map(|confidence| format!("link {} sure", chance(confidence))),
+        (span.sdk_agrees == Some(true) && unsure.is_some()).then(|| "confirmed by its SDK".into()),
+        (span.sdk_agrees == Some(false)).then(|| "its SDK names another request".into()),
         (span.link == Link::Caused).then(|| "detached".into()),
         span.queue.as_ref().map(queueing),
         (is_process && span.queue.is_none()).then(|| "its send was not found".into()),

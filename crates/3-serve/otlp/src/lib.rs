@@ -6,6 +6,7 @@ mod failure;
 mod grpc;
 mod http;
 mod links;
+pub mod parentage;
 pub mod sdk;
 
 pub use collector::{Collector, CollectorError, Delivery, Protocol, Settings};

@@ -1,5 +1,6 @@
 //! Which captured request an SDK's span goes under.
 
+use reqpath_otlp::parentage::Parentage;
 use reqpath_otlp::proto::resource::v1::Resource;
 use reqpath_otlp::proto::trace::v1 as otlp;
 use reqpath_otlp::proto::trace::v1::span::SpanKind;
@@ -58,4 +59,23 @@ fn every_span_is_placed_once_even_in_a_cycle() {
     let spans = [inner(3, 2), sent(SpanKind::Server, 1, 0, None), inner(2, 1), inner(8, 9), inner(9, 8)];
     let placed = place(&spans, &[&captured(100, 110, 1)]).into_iter().map(|it| (it.span, it.request, it.depth));
     assert_eq!(Vec::from_iter(placed), [(1, Some(0), 0), (2, Some(0), 1), (0, Some(0), 2), (3, None, 0), (4, None, 1)]);
+}
+
+#[test]
+fn an_sdks_parents_confirm_or_refute_a_link_but_say_nothing_of_a_proxy() {
+    let (serving, calling) = (SpanKind::Server, SpanKind::Client);
+    let spans = [(serving, 1, 0, Some(1)), (SpanKind::Internal, 2, 1, None), (calling, 3, 2, None)]
+        .into_iter()
+        .chain([(serving, 4, 0, Some(9)), (calling, 5, 4, None), (calling, 6, 99, None)]);
+    let spans = Vec::from_iter(spans.map(|(kind, id, parent, port)| sent(kind, id, parent, port)));
+    let ([request, proxy], mut parentage) = ([1, 2].map(|port| captured(100, 110, port)), Parentage::default());
+    parentage.add(TraceId(7), &spans, &place(&spans, &[&request, &proxy]));
+    let made = |at, id| {
+        let mut call = captured(102, 108, 80);
+        call.facts.trace_context = TraceContext::new(Some(TraceId(7)), Some(SpanId(id)));
+        parentage.made(at, &call)
+    };
+    assert_eq!([made(0, 3), made(0, 5)], [Some(true), Some(false)]);
+    // The span's parent has not come yet, the span itself has not, and the request has no SDK.
+    assert_eq!([made(0, 6), made(0, 8), made(1, 3)], [None; 3]);
 }

@@ -117,7 +117,9 @@ def check_each_logged_id_opens_one_tree(cluster: Cluster, client: Host, web: Pro
         route = "GET /orders/<int:order>"
         names = [[route, "reserve"]] if is_odd else [[route, "reserve", "GET"], ["GET", "look up"]]
         wait_for(f"the spans of order {order} at {path}", partial(shows, path, names), 30)
-        root = cluster.get(path)["spans"][0]
+        root, *below = cluster.get(path)["spans"]
+        agreed = [span.get("sdk_agrees") for span in below if span["kind"] == "client" and span["status"] == 503]
+        expect("what the SDK says of the link to stock", agreed, [] if is_odd else [True])
         expect("the order", root["sdk_spans"][1]["attributes"]["order"], order)
         expect("the link to logs", root["logs"], f"https://logs.example/web?q={trace_id}")
         exception = f"ValueError: order {order} is odd" if is_odd else f"RangeError: /items/{order} is sold out"

@@ -59,12 +59,12 @@ async fn find(sources: &Sources, keys: &HashKeys, id: &str) -> Result<Found, Pro
     let placed = sources.placed_in(&family.traces).await.map_err(|problem| notes.push(problem.error));
     let is_partial = view.parts_left_out || !family.traces[0].is_complete() || placed.is_err();
     let placed = placed.unwrap_or_default();
-    let id = view.propagated_id.or(placed.0.first().map(|(span, ..)| span.request().trace)).unwrap_or(view.id);
+    let id = view.propagated_id.or(placed.spans.first().map(|(span, ..)| span.request().trace)).unwrap_or(view.id);
     Ok(Found::of(one_tree(&family.traces, &view, placed), id, is_partial, notes.join(" ")))
 }
 
 /// An SDK's span of a request goes under the captured one, and a captured call under the SDK's span that it was sent in.
-fn one_tree(traces: &[Trace], view: &TraceView, Placed(placed): Placed) -> Vec<ResourceSpans> {
+fn one_tree(traces: &[Trace], view: &TraceView, Placed { spans: placed, .. }: Placed) -> Vec<ResourceSpans> {
     let sent = FxHashMap::from_iter(placed.iter().map(|(span, request, _)| (span.id(), *request)));
     let captured = traces.iter().flat_map(|trace| &trace.spans).map(|placed| &placed.span);
     let senders = FxHashMap::from_iter(captured.filter_map(|it| Some((it.id, it.facts.trace_context.span()?))));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use futures::future::try_join_all;
+use reqpath_otlp::parentage::Parentage;
 use reqpath_otlp::proto::common::v1::KeyValue;
 use reqpath_otlp::proto::trace::v1::status::StatusCode;
 use reqpath_otlp::sdk::{Placement, Request, SdkSpan, SdkSpans, place, text_of};
@@ -55,9 +56,13 @@ pub struct SdkEvent {
     pub attributes: BTreeMap<String, String>,
 }
 
-/// Each span with the captured span that it belongs under, if that is known, and its depth there.
 #[derive(Default)]
-pub(crate) struct Placed(pub Vec<(SdkSpan, Option<SpanId>, usize)>);
+pub(crate) struct Placed {
+    /// Each with the captured span that it belongs under, if that is known, and its depth there.
+    pub spans: Vec<(SdkSpan, Option<SpanId>, usize)>,
+    /// For the calls of which the SDKs tell: whether their parent in the trace is the right one.
+    links: FxHashMap<SpanId, bool>,
+}
 
 impl Sources {
     fn sdk_spans(&self) -> Option<&dyn SdkSpans> {
@@ -125,13 +130,24 @@ impl Sources {
         let ids = Vec::from_iter(own.iter().chain(passed_on.difference(&own)).copied().take(TRACES_MAX));
         let times_ns = hull(captured.iter().map(|span| span.start_ns..=span.last_ns()), BESIDE_NS);
         let read = ids.iter().map(|&id| store.of_trace(id, times_ns.clone()));
-        let mut placed = Placed::default();
-        for (id, spans) in ids.iter().zip(try_join_all(read).await.map_err(out_of_reach)?) {
+        let sent = try_join_all(read).await.map_err(out_of_reach)?;
+        let (mut placed, mut parentage) = (Placed::default(), Parentage::default());
+        for (id, spans) in ids.iter().zip(&sent) {
+            let placements = place(spans, &captured);
+            parentage.add(*id, spans, &placements);
             // The rest of a trace that a wrong link has brought in is another request's.
-            let kept = place(&spans, &captured).into_iter().filter(|it| it.request.is_some() || own.contains(id));
-            placed.0.extend(kept.map(|Placement { span, request, depth }| {
+            let kept = placements.into_iter().filter(|it| it.request.is_some() || own.contains(id));
+            placed.spans.extend(kept.map(|Placement { span, request, depth }| {
                 (spans[span].clone(), request.map(|at| captured[at].id), depth)
             }));
+        }
+        let mut first = 0;
+        for trace in family {
+            let calls = trace.spans.iter().filter(|it| it.inference.is_some());
+            placed.links.extend(
+                calls.filter_map(|it| Some((it.span.id, parentage.made(first + it.parent? as usize, &it.span)?))),
+            );
+            first += trace.spans.len();
         }
         Ok(placed)
     }
@@ -208,7 +224,8 @@ impl SdkSpanView {
 }
 
 impl TraceView {
-    pub(super) fn add_sdk_spans(&mut self, Placed(placed): &Placed) {
+    pub(super) fn add_sdk_spans(&mut self, Placed { spans: placed, links }: &Placed) {
+        self.spans.iter_mut().for_each(|span| span.sdk_agrees = links.get(&span.id).copied());
         let indexes = FxHashMap::from_iter(self.spans.iter().enumerate().map(|(index, span)| (span.id, index)));
         let origin_ns: i64 = self.start_ns.parse().unwrap_or(0);
         for (span, request, depth) in placed {

@@ -136,6 +136,9 @@ pub struct SpanView {
     pub link: Link,
     /// On an inferred link: the probability that it is right.
     pub confidence: Option<f32>,
+    /// On an inferred link, if the call's SDK has sent its parents: whether those name the same request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sdk_agrees: Option<bool>,
     /// On a queued link.
     pub queue: Option<QueueView>,
     /// Other likely parents, best first.
@@ -412,6 +415,7 @@ impl SpanView {
             propagated_id: span.facts.trace_context.trace(),
             req_bytes: span.req_bytes,
             resp_bytes: span.resp_bytes,
+            sdk_agrees: None,
             sdk_spans: Vec::new(),
             logs: None,
         }

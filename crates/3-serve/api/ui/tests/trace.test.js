@@ -228,3 +228,14 @@ test("a call shows its SDK's spans, their exception and its link to logs", async
   for (const text of ["A-7", MARKUP, "stray"]) await see(page, text);
   await page.locator('a[href="http://127.0.0.1/logs"]').waitFor();
 });
+
+test("a call says whether its SDK confirms its link", async (t) => {
+  for (const [sdk_agrees, text] of [
+    [true, "confirmed by its SDK"],
+    [false, "its SDK names another request"],
+  ]) {
+    const prepare = (/** @type {import("playwright-core").Page} */ page) =>
+      alter(page, "traces/\\w+/tree", (tree) => Object.assign(tree.spans[1], { confidence: 0.6, sdk_agrees }));
+    await see(await open(t, addressOf(errors), { prepare }), String(text));
+  }
+});

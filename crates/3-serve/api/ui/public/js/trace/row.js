@@ -50,6 +50,8 @@ function marks(call, isFirstFailure) {
     exceptionChip(call.server?.sdk_spans),
     dispute && chip("warn", `disputed, ${percent(dispute.chance)}`),
     !dispute && isUnsure(call) && chip("warn", `${percent(first.confidence ?? first.queue?.confidence)} sure`),
+    first.sdk_agrees && isUnsure(call) && chip("good", "confirmed by its SDK"),
+    first.sdk_agrees === false && !dispute && chip("bad", "its SDK names another request"),
     first.queue && chip("muted", `queued ${duration(first.queue.waited_ns)}`),
     first.queue?.redelivered && chip("warn", "redelivered"),
     call.client?.exchange === "send" && !call.isConsumed && !dispute && chip("muted", "no consumer found"),
