@@ -1,6 +1,6 @@
 # Where the bytes between nodes go
 
-**Problem.** A span must cost at most 180 bytes between nodes. `f070e7d` took 267, and `106fbe95` takes 286 on the worst day with probes. **The aim is missed.**
+**Problem.** A span must cost at most 180 bytes between nodes. `f070e7d` took 267, and `106fbe95` takes 286 on the worst day with probes. **The aim was missed here.** [Copying blobs as changes](copying-changes.md) came later.
 
 Three nodes of `106fbe95` with two calm cells of `production` and probes took 234, in one run of 12 s. Every blob goes to two other nodes.
 

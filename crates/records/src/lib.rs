@@ -45,7 +45,8 @@ pub use callee::Callee;
 pub use codec::wire;
 pub use codec::{
     BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_LOSSES_MAX, BATCH_PROCESSES_MAX, BATCH_SPANS_MAX, DecodeError,
-    NAME_TABLE_BYTES_MAX, PROCESS_LABELS_MAX, REPORT_ITEMS_MAX, SHIPMENT_BATCHES_MAX, TIME_NS_MAX, renew_name_shares,
+    NAME_TABLE_BYTES_MAX, PROCESS_LABELS_MAX, REPORT_ITEMS_MAX, SHIPMENT_BATCHES_MAX, TIME_NS_MAX, apply_changes,
+    renew_name_shares, write_changes,
 };
 pub use coverage::{Coverage, Loss, Process};
 pub use facts::{Facts, Fingerprint, Form, Ids};

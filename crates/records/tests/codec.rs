@@ -105,6 +105,27 @@ prop_compose! {
 }
 
 prop_compose! {
+    /// In the second, open spans stay open or end, and connections go on.
+    fn batches_in_turn()(first in batch(), second in batch(), fates in vec(any::<(Index, u8, bool)>(), 0..16)) -> [Batch; 2] {
+        let (mut second, earlier) = (second, [&first.spans[..], &first.open].concat());
+        for (which, fate, is_open) in fates.into_iter().filter(|_| !earlier.is_empty()) {
+            let (span, rest) = earlier[which.index(earlier.len())..].split_first().unwrap();
+            let next = Span { id: SpanId(span.id.0 ^ u64::from(fate)), seq: span.seq.wrapping_add(span.req_bytes), ..*span };
+            let list = if is_open { &mut second.open } else { &mut second.spans };
+            match fate % 5 {
+                0 => list.extend([span].into_iter().chain(rest)),
+                1 => list.push(Span { end_ns: Some(second.watermark_ns), ..*span }),
+                2 => list.push(Span { status: fate.into(), seq: next.seq.wrapping_add(u32::from(fate) << 24), ..next }),
+                3 => list.extend([next; 3]),
+                _ => list.push(next),
+            }
+        }
+        second.processes.extend(first.processes.iter().filter(|_| second.lossy).cloned());
+        [first, second]
+    }
+}
+
+prop_compose! {
     fn shipment()(
         (stream, first, captured, ended) in any::<(u64, u32, u32, bool)>(),
         bodies in vec((any::<u32>(), time(), vec(any::<u8>(), 0..40)), 0..4),
@@ -161,6 +182,29 @@ proptest! {
         let bytes = batch.encode();
         prop_assert_eq!(Batch::decode(&bytes), Ok(batch));
         prop_assert!(Batch::decode(&bytes[..cut.index(bytes.len())]).is_err());
+    }
+
+    #[test]
+    fn changes_give_a_batch_back_byte_for_byte(batches in batches_in_turn()) {
+        let ([base, batch], mut changes, mut rebuilt) = (batches.map(|it| it.encode()), Vec::new(), Vec::new());
+        write_changes(&base, &batch, &mut changes)?;
+        apply_changes(&base, &changes, &mut rebuilt)?;
+        prop_assert_eq!(rebuilt, batch);
+    }
+
+    #[test]
+    fn damaged_changes_and_batches_add_nothing_unless_they_are_read(batches in batches_in_turn(), attempts in vec(edits(), 20)) {
+        let ([base, batch], mut changes) = (batches.map(|it| it.encode()), Vec::new());
+        write_changes(&base, &batch, &mut changes)?;
+        for edits in &attempts {
+            let mut outs: [Vec<u8>; 3] = Default::default();
+            let results = [
+                apply_changes(&base, &mutate(&changes, edits), &mut outs[0]),
+                apply_changes(&mutate(&base, edits), &changes, &mut outs[1]),
+                write_changes(&base, &mutate(&batch, edits), &mut outs[2]),
+            ];
+            prop_assert_eq!(results.map(|it| it.is_err()), outs.map(|it| it.is_empty()));
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::num::NonZeroU16;
 use std::ops::Range;
 
-use bytes::Bytes;
+use reqpath_blobs::Part;
 use reqpath_catalog::{Arrival, Backlog, BatchArrival, Fingerprints, HostNews, State, Taken};
 use reqpath_records::{
     Batch, EncodedBatch, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, ServedByService, Shipment, Span, StreamId,
@@ -23,7 +23,6 @@ pub(crate) struct Parcel {
     recalled: Vec<Fingerprints>,
     owner: WorkerId,
     cut_ns_max: i64,
-    /// Every node reads sections, and tagged heads.
     /// Of the shipment as it was sent: its spans, and the number after its batches that are known to be taken.
     sent_spans: u64,
     next_number: u64,
@@ -88,7 +87,7 @@ struct Sighting {
 }
 
 pub(crate) struct LogObject {
-    pub parts: Vec<Bytes>,
+    pub parts: Vec<Part>,
     pub head: Range<u32>,
     /// Batches left to their agents for now.
     pub pushed_back: u64,
@@ -114,7 +113,7 @@ impl LogObject {
                 if let Taken::Stored { bytes, .. } = &mut arrived.taken {
                     *bytes = offset..offset + batch.body.len() as u32;
                     offset = bytes.end;
-                    parts.push(batch.body.clone());
+                    parts.push((Some(parcels[index].shipment.host), batch.body.clone()));
                 }
             }
         }
@@ -129,7 +128,7 @@ impl LogObject {
         };
         let lasts = parcels.iter().zip(&arrivals).filter_map(last).collect();
         let range = offset..offset + head.len() as u32;
-        parts.push(head.into());
+        parts.push((None, head.into()));
         LogObject {
             parts,
             head: range,

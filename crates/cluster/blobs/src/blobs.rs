@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::protocol::Server;
 use crate::put::Until;
 use crate::table::Fate;
-use crate::{BlobCommand, BlobId, NewBlob, Registry, S3Config, upkeep};
+use crate::{BlobCommand, BlobId, NewBlob, Part, Registry, S3Config, Series, upkeep};
 
 pub const BLOB_BYTES_MAX: u64 = 1 << 30;
 /// Outlasts the pause before a stage tries a put again.
@@ -118,6 +118,11 @@ impl Blobs {
         self.node.put(self.class, Claim::Usual, Until::Quorum, parts).await
     }
 
+    /// Like `put`. A part that names its host may travel as changes from that host's last, which needs feature level 5.
+    pub async fn put_in(&self, series: Series, parts: Vec<Part>) -> Result<NewBlob, BlobError> {
+        self.node.put_in(self.class, series, parts).await
+    }
+
     /// Like `put`, for a blob that replaces others. It waits for its last copy too, or a node would give up old
     /// data before it has the new.
     pub async fn put_replacement(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
@@ -139,7 +144,7 @@ impl Blobs {
         if !self.node.table(|table| table.is_lost(id)) {
             return Ok(());
         }
-        let blob = self.node.put_as(id, self.class, Claim::Usual, Until::AllTried, vec![data]).await?;
+        let blob = self.node.put_as(id, self.class, Claim::Usual, Until::AllTried, vec![data], None).await?;
         self.node.registry.propose(BlobCommand::Restored(blob)).await.map_err(BlobError::Unavailable)
     }
 

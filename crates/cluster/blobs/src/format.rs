@@ -37,7 +37,7 @@ pub(crate) fn blob_bytes(file_bytes: u64) -> u64 {
 pub(crate) struct BlobFile {
     pub id: BlobId,
     pub data: Bytes,
-    checksums: Bytes,
+    pub checksums: Bytes,
 }
 
 impl BlobFile {

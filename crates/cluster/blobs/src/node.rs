@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use parking_lot::Mutex;
 use reqpath_platform::hedge::{Budget, Health};
@@ -14,6 +15,7 @@ use crate::bucket::{Bucket, Folder};
 use crate::cache::Cache;
 use crate::local_store::LocalStore;
 use crate::outage::{Outage, OutagesBySize};
+use crate::series::LastParts;
 use crate::{BlobId, BlobTable, BlobsConfig, Registry};
 
 /// Each holds a whole blob in memory.
@@ -47,6 +49,10 @@ pub(crate) struct Node {
     pub pulls: Semaphore,
     /// The name of the next blob, once the catalog has granted a generation.
     pub next_id: watch::Sender<Option<BlobId>>,
+    /// Counts its puts, which take turns among its sets of nodes.
+    pub turn: AtomicU32,
+    /// By series.
+    pub last_parts: [LastParts; 2],
     pub counters: Mutex<BTreeMap<&'static str, u64>>,
 }
 
@@ -56,7 +62,8 @@ impl Node {
         let bucket = bucket.map_err(|cause| io::Error::other(format!("[blobs.s3]: {cause}")))?;
         let local_store = LocalStore::open(platform.disk.clone(), config.reserve_bytes).await?;
         let cache = Cache::new(platform.machine.memory()).into();
-        let (health, last_copy_budget, put_budgets, read_budgets, next_id, counters) = Default::default();
+        let (health, last_copy_budget, put_budgets, read_budgets, next_id, turn, last_parts, counters) =
+            Default::default();
         let (id, pulls) = (registry.node_id(), Semaphore::new(PULLS_AT_ONCE));
         Ok(Node {
             id,
@@ -78,6 +85,8 @@ impl Node {
             read_budgets,
             pulls,
             next_id,
+            turn,
+            last_parts,
             counters,
         })
     }

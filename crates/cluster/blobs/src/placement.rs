@@ -1,7 +1,7 @@
 //! Which nodes should hold a blob: its writer, and one in each of two other zones.
 //!
 //! A writer takes turns among a few fixed sets of nodes. If it drew them at random, any three nodes of a large cluster
-//! would share some blob, and losing any three would lose data.
+//! would share some blob, and losing any three would lose data. A [series](crate::Series) keeps to one set.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +14,9 @@ use crate::{BlobId, Peer};
 
 /// With fewer, a lost node's work would fall on only a few others.
 const SETS_PER_WRITER: u32 = 4;
+/// The same for every writer, so that each node gets as many of their copies. The first set has a writer's next two
+/// nodes, which are the likeliest to share its rack.
+pub(crate) const SET_OF_SERIES: u32 = 3;
 
 /// A node that names no zone is taken to fail alone.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +33,22 @@ impl Peer {
 
 pub(crate) fn count_zones<'a>(peers: impl Iterator<Item = &'a Peer>) -> usize {
     BTreeSet::from_iter(peers.map(Peer::failure_zone)).len()
+}
+
+/// Each round begins one set further on, so that blobs of two kinds that alternate both meet all sets.
+pub(crate) fn set_in_turn(turn: u32) -> u32 {
+    turn.wrapping_add(turn / SETS_PER_WRITER)
+}
+
+impl BlobId {
+    fn set(self) -> u32 {
+        (self.generation as u32).wrapping_add(self.number) % SETS_PER_WRITER
+    }
+
+    /// The first name from this one on whose blob goes to that set, counted round and round.
+    pub(crate) fn next_in_set(self, set: u32) -> BlobId {
+        BlobId { number: self.number + set.wrapping_sub(self.set()) % SETS_PER_WRITER, ..self }
+    }
 }
 
 type Order<'a> = Rc<[&'a Peer]>;
@@ -61,7 +80,7 @@ impl<'a> Placement<'a> {
     }
 
     fn order(&self, id: BlobId) -> Order<'a> {
-        let set = (id.generation as u32).wrapping_add(id.number) % SETS_PER_WRITER;
+        let set = id.set();
         let mut orders = self.orders.borrow_mut();
         orders.entry((id.writer, set)).or_insert_with(|| self.work_out_order(id.writer, set as usize)).clone()
     }

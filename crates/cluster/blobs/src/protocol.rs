@@ -12,6 +12,8 @@ use crate::ask::time_limit;
 use crate::format::BlobFile;
 use crate::local_store::Claim;
 use crate::node::Node;
+use crate::put::PUSH_BYTES_MAX;
+use crate::series::NOT_REBUILT;
 use crate::{BlobId, Peer};
 
 #[derive(Serialize, Deserialize)]
@@ -28,6 +30,12 @@ pub(crate) enum Request {
         bytes: u64,
         class: Class,
         #[serde(default)]
+        claim: Claim,
+    },
+    /// Its changes from blobs that the node holds follow. From feature level 5.
+    Rebuild {
+        id: BlobId,
+        bytes: u64,
         claim: Claim,
     },
     Read {
@@ -77,6 +85,13 @@ impl Handler for Server {
                 let turn = tokio::time::timeout(time_limit(bytes), node.pulls.acquire()).await;
                 let _turn = turn.map_err(|_| "too many large blobs wait to be copied")?;
                 node.copy_here(class, claim, id, bytes).await?;
+            }
+            Request::Rebuild { id, bytes, claim } => {
+                let file = node.rebuild(id, bytes, message.slice_ref(payload)).await.ok_or(NOT_REBUILT)?;
+                node.store_here(&file, claim).await?;
+                if bytes <= PUSH_BYTES_MAX {
+                    node.cache.lock().add(id, file.data);
+                }
             }
             Request::Read { id, range } => return node.read_here(id, range).await,
         }

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,8 +16,9 @@ use crate::bucket::Bucket;
 use crate::format::BlobFile;
 use crate::local_store::{Claim, FULL};
 use crate::node::Node;
-use crate::placement::{Placement, count_zones};
+use crate::placement::{Placement, SET_OF_SERIES, count_zones, set_in_turn};
 use crate::protocol::Request;
+use crate::series::{NOT_REBUILT, Outline, Part, Series};
 use crate::table::{COPIES, NUMBERS_PER_GENERATION, QUORUM, is_each_a_holder};
 use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, NewBlob, Peer};
 
@@ -26,7 +28,7 @@ const LAST_COPY_PATIENCE: Duration = Duration::from_secs(1);
 const ZONES_REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 const GENERATION_WAIT: Duration = Duration::from_secs(5);
 /// A larger blob is pulled in pieces, so that it does not hold up the small ones on the same connection.
-const PUSH_BYTES_MAX: u64 = 16 << 20;
+pub(crate) const PUSH_BYTES_MAX: u64 = 16 << 20;
 
 type Outcome = Result<Vec<NodeId>, BlobError>;
 
@@ -46,12 +48,19 @@ impl Node {
         until: Until,
         parts: Vec<Bytes>,
     ) -> Result<NewBlob, BlobError> {
-        let bytes = parts.iter().map(|part| part.len() as u64).sum();
-        if bytes > BLOB_BYTES_MAX {
-            return Err(BlobError::TooLarge(bytes));
-        }
-        let id = self.take_id().await?;
-        self.put_as(id, class, claim, until, parts).await
+        let id = self.take_id(parts.iter().map(|part| part.len() as u64).sum(), None).await?;
+        self.put_as(id, class, claim, until, parts, None).await
+    }
+
+    pub async fn put_in(
+        self: &Arc<Self>,
+        class: Class,
+        series: Series,
+        parts: Vec<Part>,
+    ) -> Result<NewBlob, BlobError> {
+        let id = self.take_id(parts.iter().map(|(_, part)| part.len() as u64).sum(), Some(series)).await?;
+        let (outline, parts) = (self.outline(series, id, &parts), parts.into_iter().map(|(_, part)| part).collect());
+        self.put_as(id, class, Claim::Usual, Until::Quorum, parts, Some(outline)).await
     }
 
     pub async fn put_as(
@@ -61,11 +70,12 @@ impl Node {
         claim: Claim,
         until: Until,
         parts: Vec<Bytes>,
+        outline: Option<Outline>,
     ) -> Result<NewBlob, BlobError> {
         let file = self.seal(id, parts).await;
         let bytes = file.bytes();
         let (quorum, reached) = oneshot::channel();
-        let last_copies = reqpath_platform::spawn(self.clone().replicate(class, claim, file, quorum));
+        let last_copies = reqpath_platform::spawn(self.clone().replicate(class, claim, file, outline, quorum));
         let stopping = |_| Err(BlobError::Unavailable("cannot store a blob: the node is stopping".into()));
         let mut copies = reached.await.unwrap_or_else(stopping).inspect_err(|error| {
             self.count("failed_puts", 1);
@@ -99,12 +109,16 @@ impl Node {
         self.store_here(&self.seal(id, vec![data]).await, claim).await
     }
 
-    async fn take_id(&self) -> Result<BlobId, BlobError> {
+    async fn take_id(&self, bytes: u64, series: Option<Series>) -> Result<BlobId, BlobError> {
+        if bytes > BLOB_BYTES_MAX {
+            return Err(BlobError::TooLarge(bytes));
+        }
         let usable = |next: &Option<BlobId>| next.is_some_and(|id| id.number < NUMBERS_PER_GENERATION);
         let _ = tokio::time::timeout(GENERATION_WAIT, self.next_id.subscribe().wait_for(usable).map(drop)).await;
-        let mut taken = None;
+        let (mut taken, turn) = (None, self.turn.fetch_add(1, Relaxed));
+        let set = if series.is_some() { SET_OF_SERIES } else { set_in_turn(turn) };
         self.next_id.send_if_modified(|next| {
-            taken = Some(*next).filter(usable).flatten();
+            taken = Some(next.map(|id| id.next_in_set(set))).filter(usable).flatten();
             *next = taken.map(|id| BlobId { number: id.number + 1, ..id }).or(*next);
             false
         });
@@ -124,6 +138,7 @@ impl Node {
         class: Class,
         claim: Claim,
         file: BlobFile,
+        outline: Option<Outline>,
         mut quorum: oneshot::Sender<Outcome>,
     ) -> Vec<NodeId> {
         let is_pulled = self.is_pulled(&file);
@@ -135,7 +150,7 @@ impl Node {
         let needed = peers.len().clamp(1, QUORUM);
         let wanted = peers.iter().filter(|peer| peer.takes_copies()).count().clamp(needed, COPIES);
         let zones_needed = count_zones(peers.iter().filter(|peer| peer.takes_copies())).min(needed);
-        let store = |peer| self.store_on(class, claim, peer, &file).boxed();
+        let store = |peer| self.store_on(class, claim, peer, &file, outline.as_ref()).boxed();
         let mut hedge = self.hedge(&self.put_budgets[class as usize], &peers, (PATIENCE, file.bytes()), store);
         (0..wanted).for_each(|_| _ = hedge.ask_another());
 
@@ -223,8 +238,8 @@ impl Node {
         claim: Claim,
         peer: &Peer,
         file: &BlobFile,
+        outline: Option<&Outline>,
     ) -> Result<(), String> {
-        let (id, bytes) = (file.id, file.bytes());
         if peer.id == BUCKET {
             return self.store_in_bucket(file).await.map_err(|cause| cause.to_string());
         }
@@ -233,6 +248,39 @@ impl Node {
             let stored = reqpath_platform::spawn(async move { node.store_here(&file, claim).await });
             return stored.await.map_err(|cause| cause.to_string())?;
         }
+        let Some(outline) = outline else { return self.send_whole(class, claim, peer, file).await };
+        let changes = self.changes_for(peer.id, file, outline).await.filter(|it| it.len() as u64 <= PUSH_BYTES_MAX);
+        if !self.send_changes(class, claim, peer, file, changes).await? {
+            self.send_whole(class, claim, peer, file).await?;
+        }
+        outline.note_holder(peer.id);
+        Ok(())
+    }
+
+    /// Says whether they were enough.
+    async fn send_changes(
+        &self,
+        class: Class,
+        claim: Claim,
+        peer: &Peer,
+        file: &BlobFile,
+        changes: Option<Bytes>,
+    ) -> Result<bool, String> {
+        let (Some(changes), id, bytes) = (changes, file.id, file.bytes()) else { return Ok(false) };
+        let saved_bytes = bytes.saturating_sub(changes.len() as u64);
+        match (Request::Rebuild { id, bytes, claim }).send(self, class, peer, vec![changes], bytes).await {
+            Ok(_) => self.count("spared_bytes", saved_bytes),
+            Err(cause) if cause.contains(NOT_REBUILT) => {
+                self.count("failed_rebuilds", 1);
+                return Ok(false);
+            }
+            Err(cause) => return Err(cause),
+        }
+        Ok(true)
+    }
+
+    async fn send_whole(&self, class: Class, claim: Claim, peer: &Peer, file: &BlobFile) -> Result<(), String> {
+        let (id, bytes) = (file.id, file.bytes());
         let (request, payload) = match self.is_pulled(file) {
             true => (Request::Pull { id, bytes, class, claim }, Vec::new()),
             false => (Request::Store { id, claim }, file.parts()),

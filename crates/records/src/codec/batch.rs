@@ -2,11 +2,12 @@
 //!
 //! Most of a span repeats, so a row refers to a *shape* (instance, method, outcome and the like) and to a peer's
 //! address. Each is spelled out where it first occurs, and is a small index from then on. What remains is close to
-//! random: id, sequence number, client port and two times.
+//! random: id, sequence number, client port and two times. [`changes`](super::changes) reads the same layout.
 
 use std::hash::Hash;
 use std::net::Ipv6Addr;
 
+use branches::prefetch_write_data;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -30,9 +31,12 @@ pub const TIME_NS_MAX: i64 = i64::MAX / 2;
 
 /// A row's two indexes, sequence number, port and start.
 const ROW_BYTES_MIN: usize = 9;
-const ROW_BYTES_TYPICAL: usize = 32;
+pub(super) const ROW_BYTES_TYPICAL: usize = 32;
 /// Of a batch's names, shapes or peers.
 const ENTRIES_TYPICAL: usize = 64;
+/// Reading so many rows takes as long as a wait for memory.
+const SPANS_AHEAD: usize = 6;
+const CACHE_LINE_BYTES: usize = 64;
 
 impl Batch {
     /// Ordinals are not carried. [`Batch::decode`] enforces the limits, so split a large batch first.
@@ -307,7 +311,7 @@ pub(super) fn read_indexed<'table, 'input, T>(
     input: &mut Reader<'input>,
     define: impl FnOnce(&mut Reader<'input>) -> Result<T, DecodeError>,
 ) -> Result<&'table T, DecodeError> {
-    let index: usize = input.narrow()?;
+    let index = input.index()?;
     if index == table.len() {
         // A copy is lent, so that the caller can keep its own in registers.
         let mut rest = Reader(input.0);
@@ -329,6 +333,7 @@ impl RowDecoder {
         let (input, kept) = (&mut Reader(all.0), count.min(kept_max));
         let mut spans = Vec::with_capacity(kept.min(input.0.len() / ROW_BYTES_MIN));
         for _ in 0..kept {
+            spans.spare_capacity_mut().get(SPANS_AHEAD).into_iter().for_each(warm_for_writing);
             let row = self.row(input)?;
             // Unlike `push`, this makes room first, so the span is built where it stays.
             spans.extend(std::iter::once_with(|| row.span()));
@@ -356,6 +361,13 @@ impl RowDecoder {
         let (sizes, threads) = ([req_bytes, resp_bytes], [thread, thread ^ change]);
         Ok(Row { shape, peer_octets, id, port_and_seq, start_ns, end_ns, sizes, threads, shares })
     }
+}
+
+/// A new list is in no cache, and half of the decoder's time went on stores that waited for it.
+#[inline(always)]
+fn warm_for_writing<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    (0..size_of::<T>()).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_write_data::<_, 0>(start.wrapping_add(at)));
 }
 
 /// One that has been read. Making its span cannot fail.

@@ -2,12 +2,14 @@
 
 mod allowance;
 mod batch;
+mod changes;
 mod sections;
 mod shipment;
 pub mod wire;
 
 pub use allowance::{NAME_TABLE_BYTES_MAX, renew_name_shares};
 pub use batch::{BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, TIME_NS_MAX};
+pub use changes::{apply_changes, write_changes};
 pub use sections::{BATCH_LOSSES_MAX, BATCH_PROCESSES_MAX, PROCESS_LABELS_MAX};
 pub use shipment::{REPORT_ITEMS_MAX, SHIPMENT_BATCHES_MAX};
 

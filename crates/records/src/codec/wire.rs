@@ -31,6 +31,12 @@ impl Writer {
         }
     }
 
+    /// A number that mostly takes one byte.
+    #[inline(always)]
+    pub(super) fn index(&mut self, value: u64) {
+        if value < 1 << 7 { self.0.push((value << 1 | 1) as u8) } else { self.number(value) }
+    }
+
     #[inline(always)]
     pub fn signed(&mut self, value: i64) {
         self.number((value << 1 ^ value >> 63) as u64);
@@ -43,8 +49,12 @@ impl Writer {
     }
 
     pub fn text(&mut self, text: &str) {
-        self.number(text.len() as u64);
-        self.0.extend_from_slice(text.as_bytes());
+        self.bytes(text.as_bytes());
+    }
+
+    pub(super) fn bytes(&mut self, bytes: &[u8]) {
+        self.number(bytes.len() as u64);
+        self.0.extend_from_slice(bytes);
     }
 
     pub fn address(&mut self, octets: [u8; 16]) {
@@ -109,17 +119,33 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     pub fn number(&mut self) -> Result<u64, DecodeError> {
-        if let Some(&word) = self.0.first_chunk().filter(|word: &&[u8; 8]| word[0] != 0) {
-            let (word, width) = (u64::from_le_bytes(word), word[0].trailing_zeros() + 1);
+        // A look at the first byte by itself would make the compiler load the word in four pieces.
+        if let Some(word) = self.0.first_chunk().map(|&word| u64::from_le_bytes(word)).filter(|&word| word as u8 != 0) {
+            let width = word.trailing_zeros() % 8 + 1;
             self.0 = &self.0[width as usize..];
             return Ok(word << (64 - 8 * width) >> (64 - 7 * width));
         }
-        let width = self.0.first().ok_or(DecodeError::Truncated)?.trailing_zeros() as usize + 1;
-        if width <= 8 {
-            return Ok(self.fixed(width)? >> width);
+        let (number, rest) = unusual_number(self.0).ok_or(DecodeError::Truncated)?;
+        self.0 = rest;
+        Ok(number)
+    }
+
+    /// A number that mostly takes one byte. What follows it can then be read before it has been.
+    #[inline(always)]
+    pub(super) fn index(&mut self) -> Result<usize, DecodeError> {
+        match *self.0 {
+            [byte, ref rest @ ..] if byte & 1 == 1 => {
+                self.0 = rest;
+                Ok(usize::from(byte >> 1))
+            }
+            _ => self.narrow(),
         }
-        self.take(1)?;
-        self.fixed(8)
+    }
+
+    #[inline(always)]
+    pub(super) fn skip_number(&mut self) -> Result<(), DecodeError> {
+        let first = *self.0.first().ok_or(DecodeError::Truncated)?;
+        self.take((u32::from(first) | 1 << 8).trailing_zeros() as usize + 1).map(drop)
     }
 
     #[inline(always)]
@@ -200,6 +226,17 @@ impl<'a> Reader<'a> {
     pub fn finish(self) -> Result<(), DecodeError> {
         if self.0.is_empty() { Ok(()) } else { Err(DecodeError::Malformed("bytes follow the end")) }
     }
+}
+
+/// One of nine bytes, or one that is near the end. The bytes are passed by value, so that the caller can keep its own in
+/// registers.
+#[inline(never)]
+fn unusual_number(bytes: &[u8]) -> Option<(u64, &[u8])> {
+    let (number, rest) = bytes.split_at_checked(bytes.first()?.trailing_zeros() as usize + 1)?;
+    Some(match *number {
+        [0, ref word @ ..] => (u64::from_le_bytes(padded(word)), rest),
+        _ => (u64::from_le_bytes(padded(number)) >> number.len(), rest),
+    })
 }
 
 #[cold]

@@ -70,6 +70,7 @@ pub(crate) struct HostState {
     pub given_up: GivenUp,
     #[serde(with = "packed", skip_serializing_if = "ForgottenCalls::is_empty")]
     pub forgotten_calls: ForgottenCalls,
+    #[serde(skip_serializing_if = "super::models::are_compressed")]
     pub models: Bytes,
     /// As of its last step. Without it a next owner would begin a costly host with its longest step at full effort.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -165,6 +165,12 @@ async fn read_parts(context: &Context, head: Piece, host_states: &mut HostStates
     for (host_partition, part) in host_partitions.into_iter().zip(fetch_all(context, &pieces).await?) {
         host_states.decode_part(&head, host_partition, &part.context(lost)?)?;
     }
+    let (hosts, pieces): (Vec<_>, Vec<_>) =
+        host_states.models_in(&head).into_iter().map(|(host, bytes)| (host, (blob, bytes))).unzip();
+    for (host, models) in hosts.into_iter().zip(fetch_all(context, &pieces).await?) {
+        // A slice would keep the whole blob in memory.
+        host_states.hosts.get_mut(&host).expect("it was listed").models = models.context(lost)?.to_vec().into();
+    }
     Ok(head)
 }
 

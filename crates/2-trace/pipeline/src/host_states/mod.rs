@@ -15,6 +15,7 @@ mod host_state;
 mod load;
 mod long_requests;
 mod losses;
+pub(crate) mod models;
 mod read;
 mod recount;
 mod released;

@@ -1,5 +1,5 @@
-//! Host states as a checkpoint: the assembler's checkpoint, a part for each host partition that has had a host, and
-//! then a head that says where each part is. A part has its fields by name, so a release may add and remove some.
+//! Host states as a checkpoint: the assembler's checkpoint, a part for each host partition that has had a host, the
+//! hosts' [models](super::models), and then a head that says where each is. A part has its fields by name, so a release may add and remove some.
 //!
 //! [Dormant](super::dormant) host states are in a second blob of the same form, which is read first.
 
@@ -17,7 +17,7 @@ use reqpath_records::Name;
 use reqpath_records::status::Ledger;
 use serde::{Deserialize, Serialize};
 
-use super::{Holder, HostState, HostStates, Stored};
+use super::{Holder, HostState, HostStates, Stored, models};
 use crate::packed;
 
 /// The first release's checkpoints had version 1.
@@ -30,6 +30,9 @@ pub(super) struct Head {
     #[serde(rename = "lore")]
     pub assembler_checkpoint: Range<u32>,
     pub parts: Vec<(HostPartition, Range<u32>)>,
+    /// They follow the rest, where the previous release does not look.
+    #[serde(skip)]
+    pub models: Vec<(Name, Range<u32>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,7 +46,7 @@ struct Part<B> {
 }
 
 /// A blob, and the place of its head.
-pub(crate) type Saved = (Bytes, Range<u32>);
+pub(crate) type Saved = (Vec<reqpath_blobs::Part>, Range<u32>);
 
 #[derive(Serialize, Deserialize)]
 struct Host<B> {
@@ -107,27 +110,46 @@ impl<B> Part<B> {
 }
 
 /// Some host states at one moment. The rest of the work on their blob needs no lock on them.
-pub(crate) struct Parts(Vec<(HostPartition, Vec<u8>)>);
+pub(crate) struct Parts {
+    parts: Vec<(HostPartition, Vec<u8>)>,
+    models: Vec<(Name, Bytes)>,
+}
 
 impl Parts {
     fn of(parts: BTreeMap<HostPartition, Part<&HostState>>) -> Self {
-        Parts(parts.into_iter().map(|(host_partition, part)| (host_partition, tagged::encode(&part))).collect())
+        let all = parts.values().flat_map(|part| &part.hosts).map(|it| (it.name, it.host_state.models.clone()));
+        Parts {
+            models: all.filter(|(_, it)| models::are_compressed(it)).collect(),
+            parts: parts.iter().map(|(&host_partition, part)| (host_partition, tagged::encode(part))).collect(),
+        }
     }
 
     pub fn finish(self, assembler_checkpoint: Vec<u8>) -> Saved {
         let (mut head, mut bytes) = (
-            Head { version: TAGGED, assembler_checkpoint: 0..assembler_checkpoint.len() as u32, parts: Vec::new() },
+            Head {
+                version: TAGGED,
+                assembler_checkpoint: 0..assembler_checkpoint.len() as u32,
+                parts: Vec::new(),
+                models: Vec::new(),
+            },
             assembler_checkpoint,
         );
-        for (host_partition, part) in self.0 {
+        for (host_partition, part) in self.parts {
             let start = bytes.len() as u32;
             bytes.extend(tagged::compress(part));
             head.parts.push((host_partition, start..bytes.len() as u32));
         }
-        let start = bytes.len() as u32;
-        let bytes = postcard::to_extend(&head, bytes).expect("a head serializes");
-        let head = start..bytes.len() as u32;
-        (bytes.into(), head)
+        let (mut end, mut blob) = (bytes.len() as u32, vec![(None, bytes.into())]);
+        for (host, models) in self.models {
+            let start = end;
+            end += models.len() as u32;
+            head.models.push((host, start..end));
+            blob.push((Some(host), models));
+        }
+        let head = postcard::to_stdvec(&(&head, &head.models)).expect("a head serializes");
+        let place = end..end + head.len() as u32;
+        blob.push((None, head.into()));
+        (blob, place)
     }
 }
 
@@ -171,11 +193,17 @@ impl<H: Holder> HostStates<H> {
         self.hosts.extend(hosts.into_iter().map(|(name, host_state)| (name, host_state.into())));
         Ok(())
     }
+
+    /// The places of its hosts' models, after their parts have been decoded.
+    pub(super) fn models_in(&self, head: &Head) -> Vec<(Name, Range<u32>)> {
+        head.models.iter().filter(|(host, _)| self.hosts.contains_key(host)).cloned().collect()
+    }
 }
 
 impl Head {
     pub fn decode(head: &[u8]) -> Result<Self> {
         ensure!(matches!(head, [POSITIONAL | TAGGED, ..]), "a checkpoint is from a later release");
-        Ok(postcard::from_bytes(head)?)
+        let (head, rest) = postcard::take_from_bytes(head)?;
+        Ok(Head { models: if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? }, ..head })
     }
 }

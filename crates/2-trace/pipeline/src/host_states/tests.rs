@@ -525,13 +525,39 @@ fn ended(mut arrival: Arrival) -> Arrival {
     arrival
 }
 
+fn bytes_of((parts, _): &Saved) -> Vec<u8> {
+    parts.iter().flat_map(|(_, part)| part.clone()).collect()
+}
+
+#[test]
+fn compressed_models_are_parts_of_their_own_and_plain_ones_stay_where_the_previous_release_looks() {
+    let mut host_states = HostStates::of_all();
+    let saved = [("a", models::compress(b"of a")), ("b", "of b".into()), ("c", models::compress(b"of c"))];
+    for (host, models) in &saved {
+        host_states.ship(arrival(host, 1, 0..1));
+        host_states.host_state(host).models = models.clone();
+    }
+    let (mut parts, _) = host_states.encode().finish(Vec::new());
+    parts.retain(|(host, _)| host.is_some());
+    parts.sort_unstable_by_key(|(_, models)| models.clone());
+    assert_eq!(parts, [0, 2].map(|place| (Some(saved[place].0.into()), saved[place].1.clone())));
+    let mut loaded = host_states.through_checkpoint();
+    for (host, _) in saved {
+        assert_eq!(models::plain(&loaded.host_state(host).models), format!("of {host}").as_bytes());
+    }
+}
+
 impl HostStates {
-    fn read(&mut self, (bytes, head): &Saved) {
+    fn read(&mut self, saved @ (_, head): &Saved) {
+        let bytes = bytes_of(saved);
         let part = |range: &Range<u32>| &bytes[range.start as usize..range.end as usize];
         let head = saved::Head::decode(part(head)).unwrap();
         head.parts
             .iter()
             .for_each(|(host_partition, range)| self.decode_part(&head, *host_partition, part(range)).unwrap());
+        for (host, range) in self.models_in(&head) {
+            self.hosts.get_mut(&host).unwrap().models = part(&range).to_vec().into();
+        }
     }
 
     pub fn through_checkpoint(&self) -> HostStates {

@@ -8,5 +8,6 @@ mod failures;
 mod formats;
 mod reads_and_writes;
 mod rig;
+mod series;
 mod settings;
 mod upkeep;

@@ -16,7 +16,7 @@ impl Disk {
             host_states.encode_dormant(LATER_NS).map(|it| it.finish(Vec::new())),
             host_states.encode().finish(Vec::new()),
         );
-        self.written_bytes += dormant.iter().chain([&checkpoint]).map(|(bytes, _)| bytes.len()).sum::<usize>();
+        self.written_bytes += dormant.iter().chain([&checkpoint]).map(|saved| bytes_of(saved).len()).sum::<usize>();
         self.dormant = dormant.or(self
             .dormant
             .take()
@@ -41,7 +41,7 @@ fn ledgers(host_states: &HostStates) -> BTreeMap<Name, Ledger> {
 fn the_state_of_hosts_that_have_left_are_not_written_with_each_checkpoint() {
     let (mut host_states, mut disk) = (HostStates::of_all(), Disk::default());
     (0..200).for_each(|host| live_and_leave(&mut host_states, &format!("h{host}"), 0..4));
-    let whole_bytes = host_states.encode().finish(Vec::new()).0.len();
+    let whole_bytes = bytes_of(&host_states.encode().finish(Vec::new())).len();
     for _ in 0..50 {
         assert_eq!(ledgers(&disk.checkpoint(&mut host_states)), ledgers(&host_states));
     }
