@@ -9,7 +9,7 @@ On `297947ff`, each once.
 
 | Scripts | Right | The rest |
 | --- | --- | --- |
-| The 26 of the bugs that lose data or are surely wrong | 26, and 26 with `--control` | |
+| The 26 of the bugs that lose data or are surely wrong | 26, and 26 with `--control` | All 26 show on `0bafb08d`, and are right again on `b12b20e6` |
 | The other 269 | 263 | Below |
 | 4 that need a program older than `0bafb08d` | | Not run |
 
@@ -64,6 +64,7 @@ In the mixed stack it costs the ends of 40 of 590 requests to a Java server, who
 
 The shop's 48 runs, live and without probes, on `297947ff` with seed 4401: 42 of 42 first names were right, where `0bafb08d` had 40, and the six healthy runs were calm.
 **11 were hedged, against 3.** The aim was at most 7. Six of the 11 are services that fail before they call, which is the [fallback's](proofs.md#the-fallback) cost.
+Their recordings gave the same counts on a build with all the fixes above, and the mixed stack's traces then gave the all-clear.
 
 | Complete, in one healthy run each with probes | `0bafb08d` | `297947ff` |
 | --- | --- | --- |

@@ -41,4 +41,4 @@ Of 1,866 drawn incidents, 7 ended early and 35 over 100 s late.
 | | That other fault's quick failures passed for the entry's usual time, and gave an all-clear | An entry that mostly fails proves nothing about time |
 | 7315, 7544 | Another's harm to an entry kept restarting the time in which the culprit's own figures are read, so few requests never proved it mended | They have their own time. That costs a second look while the two differ |
 
-**Left.** Beside another faint fault on a route with few requests, an end can still take over 100 s (seed 7383).
+**Left.** Beside another fault on its route, an end can still take over 100 s. Seed 7383 had [another cause](../gate-checked.md#late-ends-k264), which is fixed.
