@@ -40,6 +40,11 @@ A search for a service's spans over a duration still took 5.9 s at the peak, sin
 **The price.** A commit takes 19.72 bytes a span instead of 18.87, on each copy. Encoding took 1,079, 918 and 1,021 ns a span against 998, 820 and 820.
 A profile gives the new function 25 ns a span, without its share of packing. The worst day was not run for this change by itself.
 
+## On a real cluster
+
+Three nodes as processes, fed the simulated shop, with two on this release and one on `0bafb08d`; then all upgraded; then one killed. In each state 120 drawn searches and quantiles agreed with a plain evaluation of the export.
+The old node exported the same traces as a new one, but for the field `doubt`, which it does not know. With 70,000 spans it is not known how many parts had timings.
+
 ## An overview by label
 
 It took 53 s of CPU and 24 s on four cores, with a flat profile: a dozen roll-ups each recounted some 400 commits. Strides are now powers of two, so those samples are the same commits, and each commit's counts are kept.
