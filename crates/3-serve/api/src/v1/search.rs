@@ -5,7 +5,7 @@ use axum::Json;
 use axum::extract::State;
 use futures::future::OptionFuture;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS, TraceId};
-use reqpath_store::{Filter, Partial, SEARCH_LIMIT_MAX, Search, SearchAnswer};
+use reqpath_store::{Filter, Partial, RollupQuery, SEARCH_LIMIT_MAX, Search, SearchAnswer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -165,8 +165,8 @@ impl Sources {
         // Asking who was silent in the past is worth its cost only for an empty answer, or one with calls that lack a side.
         let may_lack = answer.traces.is_empty() || related.has_calls();
         let is_puzzling = may_lack && !status_snapshot.is_present(period) && selection.until.is_some();
-        let rollup =
-            OptionFuture::from(is_puzzling.then_some(async { self.traces.rollup(&whole(period, false)).await.ok() }));
+        let gaps = RollupQuery { without_entries: true, ..whole(period, false) };
+        let rollup = OptionFuture::from(is_puzzling.then_some(async { self.traces.rollup(&gaps).await.ok() }));
         let rollup = rollup.await.flatten().map(|rollup| rollup.noting(unread));
         let mut coverage = status_snapshot.coverage(period, rollup.as_ref(), unread);
         let oldest_ns = answer.next.and(answer.traces.last()).map_or(period.since_ns(), |oldest| oldest.start_ns);

@@ -1,16 +1,19 @@
 //! Reads roll-ups, where it can from a digest: the roll-ups of a run of neighbouring segments, added up once.
 //!
-//! At full load a segment repeats nearly every cell of its neighbours. A digest is named
-//! after its blobs, so it is never stale, and losing it costs only time.
+//! At full load a segment repeats nearly every cell of its neighbours. A digest is named after what its segments hold,
+//! so it is never stale and outlasts their merging. Losing it costs only time.
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
+use futures::lock::Mutex as AsyncMutex;
+use parking_lot::Mutex;
+use reqpath_blobs::BlobId;
 use reqpath_records::SECOND_NS;
 use reqpath_segments::RUN_SEQUENCES;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{Xxh3DefaultBuilder, xxh3_64_with_seed};
 
 use super::cache::Key;
@@ -124,9 +127,29 @@ enum Kind {
 }
 
 fn key_of(run: &[Segment], kind: Kind) -> Key {
-    let words = |it: &Segment| [it.blob.writer.0, it.blob.generation, it.blob.number.into()].map(u64::to_le_bytes);
-    let blobs = Vec::from_iter(run.iter().flat_map(words));
-    (run[0].blob, xxh3_64_with_seed(blobs.as_flattened(), Xxh3DefaultBuilder.hash_one(kind)))
+    let are_adjacent = |newer: &Segment, older: &Segment| older.last_sequence + 1 == newer.first_sequence;
+    let commits = run.chunk_by(are_adjacent).map(|it| (it[it.len() - 1].first_sequence, it[0].last_sequence));
+    let spans: u64 = run.iter().map(|segment| segment.summary.spans).sum();
+    // A cluster that is restored from a backup uses sequence numbers again.
+    let Bounds { min, max } = run.iter().map(|segment| segment.sealed_ns).fold(Bounds::default(), Bounds::union);
+    let thinned = Vec::from_iter(run.iter().filter(|it| it.thinned_at.is_some()).map(|segment| segment.blob));
+    let since_ns = matches!(kind, Kind::Rollups(_, Grain::Total)).then(|| usual_start_ns(run).min);
+    let contents = (kind, Vec::from_iter(commits), spans, [min, max], thinned, since_ns);
+    (BlobId::default(), Xxh3DefaultBuilder.hash_one(contents))
+}
+
+/// Lets one task at a time make each digest. That takes seconds at full load, in which many more may ask for it.
+#[derive(Default)]
+pub(super) struct DigestLocks(Mutex<FxHashMap<Key, Weak<AsyncMutex<()>>>>);
+
+impl DigestLocks {
+    fn of(&self, key: Key) -> Arc<AsyncMutex<()>> {
+        let mut locks = self.0.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(key, Arc::downgrade(&lock));
+        lock
+    }
 }
 
 pub enum Warmed {
@@ -198,7 +221,8 @@ impl Reader {
         if run.len() == 1 || !is_closed(run, RUN_SEQUENCES) {
             return Ok(Warmed::Needless);
         }
-        if self.saved_digest(run, key_of(run, Kind::Operations)).await.is_some() {
+        // A merge can change where a total begins, and nothing else.
+        if self.saved_digest(run, key_of(run, Kind::Rollups(Detail::Versions, Grain::Total))).await.is_some() {
             return Ok(Warmed::Saved);
         }
         let mut digests = Vec::new();
@@ -233,6 +257,7 @@ impl Reader {
     fn digest<'a>(&'a self, run: &'a [Segment], kind: Kind) -> BoxFuture<'a, Result<Arc<Digest>, ReadError>> {
         Box::pin(async move {
             let key = key_of(run, kind);
+            let _making = self.digest_locks.of(key).lock_owned().await;
             if let Some(digest) = self.digests.get(key) {
                 return Ok(digest);
             }

@@ -12,6 +12,7 @@ use reqpath_records::{Fingerprint, Name, Trace};
 use reqpath_traceql::Detail;
 
 use super::cache::Cache;
+use super::digest::DigestLocks;
 use super::plan::{Clause, Plan};
 use super::skip_index::SkipIndexes;
 use crate::format::body::{Dictionary, Skimmer, WantedMember};
@@ -63,6 +64,7 @@ pub struct Reader {
     /// Apart from the pages, since look-ups churn through them in a second.
     dictionaries: Cache,
     pub(super) digests: Cache,
+    pub(super) digest_locks: DigestLocks,
     /// Their directories, of about 24 KB at the peak.
     pub(super) locators: Cache,
     pub(super) skip_indexes: Mutex<SkipIndexes>,
@@ -78,6 +80,7 @@ impl Reader {
             pages,
             dictionaries,
             digests,
+            digest_locks: DigestLocks::default(),
             locators,
             skip_indexes: Mutex::new(SkipIndexes::new(eighths(3))),
         }

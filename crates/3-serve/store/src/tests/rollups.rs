@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use crate::figures::{Figures, Site};
 use reqpath_records::{Kind, Name, PlacedSpan};
+use reqpath_segments::RUN_SEQUENCES;
 
 use super::*;
 
@@ -146,6 +147,19 @@ fn digests_change_no_answer() {
             assert_eq!(parted, whole);
         }
     });
+}
+
+#[test]
+fn a_digest_outlasts_the_merging_of_its_segments() {
+    let mut rig = Rig::new(24);
+    (0..800).for_each(|_| rig.advance(SECOND_NS / 20, 2));
+    let (query, second_run) = (query(None), RUN_SEQUENCES..2 * RUN_SEQUENCES);
+    let in_run = |rig: &Rig| Vec::from_iter(rig.table().visible().filter(|it| second_run.contains(&it.first_sequence)));
+    let before = block_on(rig.store.rollup(&query)).unwrap();
+    rig.apply(rig.prepare(&Job { action: Action::Merge, inputs: in_run(&rig)[10..20].to_vec() }));
+    in_run(&rig).iter().for_each(|segment| drop(rig.store.backend().store.write().blobs.remove(&segment.blob)));
+    let after = block_on(rig.store.rollup(&query)).unwrap();
+    assert_eq!((&after.partial, &after.steps), (&None, &before.steps));
 }
 
 #[test]
