@@ -3,18 +3,19 @@
 use std::hash::Hasher;
 
 use rustc_hash::FxHasher;
+use serde::{Deserialize, Serialize};
 
 use crate::dense_map::DenseMap;
 use crate::side::Side;
 use crate::warm::Depth;
 
 /// Of each of two generations. What is forgotten is learned again from the next calls.
-const CONNECTIONS_MAX: usize = 1 << 17;
+const CONNECTIONS_MAX: usize = 1 << 19;
 /// A port is used again, but then begins at a random sequence number.
 const SEQ_DISTANCE_MAX: u32 = 1 << 22;
 
 /// One side's view of a connection, at one of its calls.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Connection {
     /// Hashed.
     ends: u64,
@@ -46,14 +47,11 @@ impl<T> Default for Connections<T> {
 }
 
 impl<T: Copy> Connections<T> {
-    /// Returns whether the connection is new.
-    pub fn learn(&mut self, connection: Connection, value: T) -> bool {
-        let is_new = Self::find(&self.0, connection).is_none();
+    pub fn learn(&mut self, connection: Connection, value: T) {
         if self.0[0].len() >= CONNECTIONS_MAX {
             self.age();
         }
         self.0[0].insert(connection.ends, (value, connection.seq));
-        is_new
     }
 
     pub fn forget(&mut self, connection: Connection) {
@@ -65,9 +63,9 @@ impl<T: Copy> Connections<T> {
         self.0[1] = std::mem::take(&mut self.0[0]);
     }
 
-    /// Whether it would outlast the next [`age`](Self::age).
-    pub fn is_fresh(&self, span: &Side) -> bool {
-        Self::find(&self.0[..1], Connection::of(span)).is_some()
+    /// If it would outlast the next [`age`](Self::age).
+    pub fn fresh(&self, connection: Connection) -> Option<T> {
+        Self::find(&self.0[..1], connection)
     }
 
     pub fn get(&self, span: &Side) -> Option<T> {

@@ -13,9 +13,10 @@ use crate::connections::Connection;
 use crate::coverage::{GIVEN_UP_AFTER_NS, Hole, Hosts, Why};
 use crate::fleet::{Fleet, MARGIN_NS};
 use crate::lost_calls::LostCall;
+use crate::proofs::Proof;
 use crate::reasons::Gap;
 use crate::renumbering::End;
-use crate::routes::{Outcome, Proof, RouteKey, RouteLesson, Sightings};
+use crate::routes::{Outcome, RouteKey, RouteLesson, Sightings};
 use crate::side::{Pairing, Side};
 
 /// What is known of routes and hosts changes, so no wait is much longer than this.
@@ -682,7 +683,7 @@ impl<'a> LoneSpan<'a> {
         };
         let is_claimed = self.owner.is_some() || self.is_contested();
         let is_counted = sampled || self.route.map_or(is_claimed || proven_ns.is_some(), |route| !route.is_mature());
-        let outcome = Outcome::Missed { is_counted, is_claimed, proven_ns };
+        let outcome = Outcome::Missed { is_counted, is_claimed, proven_ns, has_newcomers: self.has_newcomers() };
         let lesson = RouteLesson { key: self.key, connection: Connection::of(self.span), outcome };
         (is_counted || proven_ns.is_some()).then_some(lesson)
     }
@@ -702,8 +703,11 @@ impl<'a> LoneSpan<'a> {
     }
 
     fn is_proof_news(&self) -> bool {
-        let Peer::Proven(proof) = self.peer else { return true };
-        let has_newcomers = self.fleet.coverage.survey.newcomers.reported_ns(proof.latest_ns).is_some();
-        has_newcomers || !self.fleet.routes.proven.is_fresh(self.span)
+        !matches!(self.peer, Peer::Proven(_)) || self.has_newcomers() || !self.fleet.routes.proven.is_settled(self.span)
+    }
+
+    fn has_newcomers(&self) -> bool {
+        let newcomers = &self.fleet.coverage.survey.newcomers;
+        matches!(self.peer, Peer::Proven(proof) if newcomers.reported_ns(proof.latest_ns).is_some())
     }
 }

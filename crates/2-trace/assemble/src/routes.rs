@@ -10,6 +10,7 @@ use crate::WAIT_NS;
 use crate::addresses::peer_of;
 use crate::connections::{Connection, Connections};
 use crate::dense_map::{DenseMap, Key};
+use crate::proofs::Proofs;
 use crate::side::Side;
 use crate::warm::Depth;
 
@@ -111,6 +112,8 @@ pub(crate) enum Outcome {
         is_claimed: bool,
         /// The span's cluster time, if its connection leads to no agent.
         proven_ns: Option<i64>,
+        /// Some host is newer than the connection's last proof.
+        has_newcomers: bool,
     },
 }
 
@@ -245,16 +248,8 @@ pub(crate) struct Routes {
     /// Those through a virtual IP or a NAT, with the host at the far end.
     #[serde(skip)]
     pub connected: Connections<Name>,
-    /// Those that lead to no agent.
     #[serde(skip)]
-    pub proven: Connections<Proof>,
-}
-
-/// The cluster times of the first and the latest span that showed a connection to lead to no agent.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Proof {
-    pub first_ns: i64,
-    pub latest_ns: i64,
+    pub proven: Proofs,
 }
 
 impl Routes {
@@ -326,7 +321,7 @@ impl Routes {
         match outcome {
             Outcome::Joined { other, translated, hidden, mistaken } => {
                 if mistaken {
-                    self.proven.forget(connection);
+                    self.proven.retract(connection);
                 }
                 if translated {
                     self.connected.learn(connection, other.host());
@@ -340,11 +335,8 @@ impl Routes {
                     seen.note_join(other, time_ns);
                 }
             }
-            Outcome::Missed { is_counted, is_claimed, proven_ns } => {
-                let is_new = proven_ns.is_some_and(|latest_ns| {
-                    let first_ns = self.proven.of(connection).map_or(latest_ns, |proof| proof.first_ns);
-                    self.proven.learn(connection, Proof { first_ns, latest_ns })
-                });
+            Outcome::Missed { is_counted, is_claimed, proven_ns, has_newcomers } => {
+                let is_new = proven_ns.is_some_and(|latest_ns| self.proven.learn(connection, latest_ns, has_newcomers));
                 let count = |proven: &mut u32| *proven = CONNECTIONS_TO_PROVE.min(*proven + u32::from(is_new));
                 if let RouteKey::Caller { service, .. } = key
                     && !(is_claimed || self.is_proxy(&key) || self.routes.get(key).is_some())

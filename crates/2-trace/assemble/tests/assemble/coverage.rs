@@ -73,6 +73,16 @@ fn only_the_first_calls_on_a_connection_to_a_proven_address_wait_for_a_late_host
 }
 
 #[test]
+fn what_one_worker_proves_of_a_connection_spares_the_others_their_wait() {
+    let mut inputs = shipped(through_virtual_ip(30, |number| (number as u16 % 500, None)), |_| true);
+    inputs.iter_mut().filter(|it| it.1.progress.host == host_name(2)).skip(1).for_each(|it| it.0 += 5 * SECOND_NS);
+    inputs.sort_by_key(|input| input.0);
+    for trace in &assemble_inputs(inputs)[1000..] {
+        assert!(trace.is_complete() && trace.sealed_ns.unwrap() - trace.root().last_ns() < 3 * SECOND_NS);
+    }
+}
+
+#[test]
 fn a_host_that_is_silent_for_minutes_is_not_missed_behind_a_virtual_ip() {
     let way = |number| if number == 7000 { (9000, Some(2)) } else { partly_monitored(number) };
     let mut inputs = shipped(through_virtual_ip(141, way), |_| true);
