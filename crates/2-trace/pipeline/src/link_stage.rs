@@ -228,10 +228,12 @@ fn choose(
     let task_spans = (spans_per_s as u64 / 10).clamp(TASK_SPANS.0, TASK_SPANS.1);
     let due = hosts.iter_mut().filter(|(host, host_state)| host_state.is_due(grant, workers, is_leaving(**host)));
     let mut due: Vec<(&Name, &mut Host)> = due.collect();
-    // A host that the horizon has passed through its own fault gets the threads that the others leave.
+    // A host that the horizon has passed through its own fault gets the threads that the others leave. But an agent that is
+    // only seconds late is waited for, and its traces have the least time left.
     due.sort_unstable_by_key(|(host, host_state)| {
         let (position_ns, next) = (host_state.position_ns(), host_state.unlinked.front());
-        let is_at_fault = host_state.work.pace.is_hot() || host_state.came_late();
+        let is_at_fault =
+            host_state.work.pace.is_hot() || host_state.came_late() && !next.is_some_and(backlog::is_of_late_agent);
         (is_at_fault && position_ns < now.slowest_ns - WINDOW_NS, next.map_or(position_ns, Stored::reach_ns), **host)
     });
     let mut waits_ns = Vec::from_iter(due.iter().map(|(_, host_state)| host_state.waited_ns()));

@@ -45,6 +45,11 @@ fn came_late(batch: &Stored) -> bool {
     batch.due_ns.saturating_sub(batch.cut_ns) > BACKLOG_NS_MIN
 }
 
+/// It came late, though soon enough for other hosts' traces to be waiting for it.
+pub(crate) fn is_of_late_agent(batch: &Stored) -> bool {
+    came_late(batch) && batch.due_ns.saturating_sub(batch.cut_ns) < WAIT_NS
+}
+
 impl Host {
     /// All that was cut before this is linked.
     pub(crate) fn position_ns(&self) -> i64 {
