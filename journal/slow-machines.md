@@ -1,60 +1,34 @@
-# Giving a seat work by what it gets done
+# Giving a worker work by what its machine gets
 
-**Built, and not merged.** It is the commit `41b0a3d6`, and stays out until [a fault test's failure](#why-it-is-not-merged) is understood. "Now" below means that commit.
-
-**Problem.** On 16 machines, one that lost half of its processors [made 90% of requests late](where-the-time-goes.md), while the others idled. Hosts did not move during a backlog, and no node is set aside
-while all are behind. So once a slow node had caused a backlog, nothing could end it.
+**Problem.** A hypervisor can take half of a machine's processor time, and the victim changes from minute to minute. Most traces pass through every worker, so one such node
+[makes most requests late](idle-and-late.md) while the others idle. Hosts did not move during a backlog, and no node was set aside while all were behind. So nothing could end it.
 
 | Option | Verdict |
 | --- | --- |
-| Set a slow node aside in a backlog too | Only as a last resort. A node with half of its speed still has half, and its loss costs a takeover |
-| Read the machine's stolen time | Not built. It misses an older processor, a quota, a neighbour, and a seat whose hosts begin most traces |
+| **Read the machine's stolen time** | Taken. It is known within 2 s, is 0 on a sound machine, and does not depend on the backlog that it causes. It misses an older processor and a quota |
+| Compare how busy the workers are | Built as `41b0a3d6`, and not used: see below |
+| Set a slow node aside in a backlog too | Taken as a last resort, under half of the median speed. With more, its loss costs more than it gains |
 | Move sectors too | Not built. Joins are about a tenth of the work, and a new view sends every open stub again |
-| **Compare how busy the seats are** | Taken. All go at the slowest one's pace, so the others' idle time measures its slowness. Its speed is its work over its strain, against theirs |
 
-Strain counts the time in which a job waits for a thread. A speed is worked out afresh from the work that the seat has, so a move that pinned hosts prevented is not counted twice.
+The catalog's leader also steps aside when it is robbed. With three of its eight cores stolen, a commit took 190 ms instead of 55.
 
-## In the simulation
+## Comparing how busy the workers are
 
-Six nodes can each do 1.1 million units of work a second, and need about 0.6. The agents are cut off for 8 s. As they return, one node slows down. One run each.
+A worker's speed was its work over its strain, against the others'. In the simulation, a node left with 45% of its speed made 40 to 46% of requests late without it. With it, that was 52, 38, 1, 1 and 28% in each 10 s.
 
-| It is left with | | Late in each 10 s, from second 10 | The others' strain |
-| --- | --- | --- | --- |
-| 45% | Before | 45, 42, 46, 43, 40% | 20 to 45% |
-| | Now | 52, 38, 1, 1, 28% | 60 to 100% |
-| 27% | Before | 74% in all, and the backlog outlasted the test | 2 to 40% |
-| | Now | 87, 45, 19, 0, 1% | 50 to 100% |
-
-The 28% was not traced. After a burst of three times the load on equal nodes, the backlog was gone at second 90, and without this at 110.
-Those runs are from before an idle seat could start a move by itself.
+- It needs a backlog to see anything, so relief took 7 to 15 s.
+- In a burst, three of six equal machines were taken for slow, and two stayed so until the load ended. A backlog leaves no spare time in which a speed could recover.
+- It once missed the floor of `a_burst_that_fills_the_processors_leaves_a_backlog_that_drains`, and that was never traced.
+- Judged by strain alone, workers of one core were 70% busy by chance, and hosts moved in nearly every 7 s.
 
 ## What went wrong
 
-- **Judging by strain alone.** Seats of one core were 70% busy by chance, and hosts moved in nearly every 7 s.
-- **Adding that the seat be half a second behind.** The heirs of a node that had been set aside were then taken for slow while they caught up. That made 3% of 10 s late, where none had been, and the burst's backlog never drained in time.
-  Now a seat must be 1.5 s behind and not gaining, 3 s after any move, and half again as busy as the others.
-- **My first test showed nothing.** It slowed a node in a calm cluster, which sets it aside within seconds, as it always has.
-
-## With it
-
-| Change | Why | Gain by itself |
-| --- | --- | --- |
-| Costs are means over 15 s, and cheap hosts move first | Hot hosts moved at most weighings, and their cold matchers made the next seat seem the busiest | On an earlier build, 22 to 29 moves in 35 s became 14 to 45, none of a hot host. None in time showed |
-| A seat is not set aside within 6 s of taking hosts over | That excuse counted from a view, and a hand-over opens none | Not measured |
-| A seat with under 65% of its share is filled | Among 16, that takes under a tenth off the busiest, so a node that had recovered would have stayed idle | Not measured |
-
-## Why it is not merged
-
-`a_burst_that_fills_the_processors_leaves_a_backlog_that_drains` asks for 3,350 spans sealed a second in every 10 s of a backlog. On e47725dd the branch sealed 2,778 in seconds 60 to 70, with the processors 57% busy, and did so again when rerun.
-On 78018f30 it passes, and the backlog is gone at second 90. But nothing was mended in between, so that may be chance.
-
-- An earlier build with the speeds turned off missed the floor too. So the cause may be older, or lie in the slower costs or in [the fewer wakes](waking.md). Those wakes alone pass on 78018f30, with the backlog gone at second 110.
-- In the passing run, three of six equal machines were taken for slow, at 0.73 to 0.88, and two stayed so until the load ended. A backlog leaves no spare time in which a speed could recover.
-
-Next, run the burst over several seeds, with and without the branch.
+- **A nearly idle machine seems robbed,** because slow wake-ups are most of its little time. Stolen time is now measured against at least 40% of all time.
+- **A node that came back got a full share,** since a new lease had no reading yet. Its speed now outlasts the lease.
+- **A sound node was set aside twice.** Its horizon stood still while it loaded the hosts that it was given on probation. It is now excused for 2 s.
+- **A test that slows a node in a calm cluster shows nothing.** That node is set aside within seconds anyway.
 
 ## Not solved
 
-- A host whose links are in doubt stays on a slow seat for up to a minute.
-- Relief takes 7 to 15 s, and traces are late meanwhile.
-- No real machine was slowed.
+- A node that is slow for another reason than steal keeps its share in a backlog.
+- A starved node still stores blobs, joins stubs and answers queries.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqpath_blobs::BUCKET;
 use reqpath_catalog::{Command, HEARTBEAT_INTERVAL, Heartbeat, Join, LEVEL, ProposeError, Rejection, Standing};
-use reqpath_platform::{NodeId, Pressure, PressureGauge};
+use reqpath_platform::{NodeId, PressureGauge, StealGauge};
 use reqpath_records::SECOND_NS;
 use tokio::time::Instant;
 
@@ -19,28 +19,45 @@ const PROBE_LIMIT: Duration = Duration::from_millis(400);
 const CONGESTED_LEAD_NS: i64 = 3 * SECOND_NS;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 
-/// The share of the last window in which the busiest stage was computing.
+/// What the last window was like.
 struct Load {
     since: Instant,
     busy_times: [Duration; 3],
-    percent: u8,
+    busy_percent: u8,
+    stolen_percent: u8,
+    steal: StealGauge,
+    pressure: PressureGauge,
 }
 
 impl Load {
-    fn measure(&mut self, context: &Context) -> u8 {
-        let (window, busy_times) = (self.since.elapsed(), context.busy_times());
+    fn new(context: &Context) -> Self {
+        let (steal, pressure) = (StealGauge::new(context.platform.machine.processor_time()), PressureGauge::default());
+        Load {
+            since: Instant::now(),
+            busy_times: context.busy_times(),
+            busy_percent: 0,
+            stolen_percent: 0,
+            steal,
+            pressure,
+        }
+    }
+
+    /// Gives the parts of a standing that tell of the load.
+    fn measure(&mut self, context: &Context) -> Standing {
+        let (window, busy_times, machine) = (self.since.elapsed(), context.busy_times(), &context.platform.machine);
         if window >= LOAD_WINDOW {
             let busiest = busy_times.iter().zip(self.busy_times).map(|(&now, before)| now - before).max();
-            let percent = (100.0 * busiest.unwrap_or_default().div_duration_f64(window)) as u8;
-            *self = Load { since: Instant::now(), busy_times, percent };
+            self.busy_percent = (100.0 * busiest.unwrap_or_default().div_duration_f64(window)) as u8;
+            self.stolen_percent = self.steal.note(machine.processor_time());
+            (self.since, self.busy_times) = (Instant::now(), busy_times);
         }
-        self.percent
+        let Load { busy_percent, stolen_percent, .. } = *self;
+        Standing { busy_percent, stolen_percent, memory: self.pressure.note(machine.memory()), ..Standing::default() }
     }
 }
 
 pub(crate) async fn run(context: Arc<Context>, current: CurrentLease, address: String, url: String) {
-    let mut load = Load { since: Instant::now(), busy_times: context.busy_times(), percent: 0 };
-    let mut gauge = PressureGauge::default();
+    let mut load = Load::new(&context);
     loop {
         let (node, incarnation, lease) = (context.node, context.incarnation(), current.get());
         let mut cannot_reach = if lease.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
@@ -52,8 +69,7 @@ pub(crate) async fn run(context: Arc<Context>, current: CurrentLease, address: S
             applied_index: applied.index,
             applied_ns: applied.time_ns,
             cannot_reach,
-            work: lease
-                .map(|lease| standing(&lease, load.measure(&context), gauge.note(context.platform.machine.memory()))),
+            work: lease.map(|lease| standing(&lease, load.measure(&context))),
         };
         let outcome = context.catalog.propose(Command::Heartbeat(heartbeat)).await;
         // The controller must not take it for a node of the release that it ran before.
@@ -71,7 +87,7 @@ pub(crate) async fn run(context: Arc<Context>, current: CurrentLease, address: S
     }
 }
 
-fn standing(Lease { main, live_pipeline }: &Lease, busy_percent: u8, memory: Pressure) -> Standing {
+fn standing(Lease { main, live_pipeline }: &Lease, load: Standing) -> Standing {
     let Assembled { view, horizon_ns, slowest_ns, .. } = *main.assembled.lock();
     let live_pipeline =
         live_pipeline.lock().as_ref().map(|pipeline| (pipeline.channel(), pipeline.flow.lock().pacing.clone()));
@@ -86,13 +102,12 @@ fn standing(Lease { main, live_pipeline }: &Lease, busy_percent: u8, memory: Pre
         worker_id: main.worker_id,
         linked_ns: horizon_ns,
         view,
-        busy_percent,
         is_filling,
-        memory,
         throttled,
         takes_until_ns,
         main: pacing,
         live_pipeline,
+        ..load
     }
 }
 

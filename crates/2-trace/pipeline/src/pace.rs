@@ -24,8 +24,10 @@ const FIRST_STEP_EFFORT: f32 = 0.4;
 const BATCH_NS: i64 = 250 * MILLISECOND_NS;
 /// Costs are means over about this much of a host's traffic.
 const MEMORY_NS: f32 = 2e9;
-/// What a span costs the cluster besides its linking.
+/// What a span costs its host's owner besides its linking, and what it costs the owner of its trace's root, which lays it
+/// out, encodes it and writes it.
 const OTHER_COST_NS: f32 = 2_000.0;
+const SEALING_COST_NS: f32 = 3_000.0;
 /// A host that computes for this much of its traffic's time is behind through no fault of its node.
 const HOT_LOAD_MIN: f32 = 0.6;
 /// Other hosts wait for a thread while a step lasts. One batch is a step, however long it takes.
@@ -106,11 +108,13 @@ pub(crate) struct Pace {
     computed_ns: f32,
     spans: f32,
     covered_ns: f32,
+    /// In the traces that began on this host.
+    sealed_spans: f32,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Pace { effort: 1.0, took_ns: 0.0, computed_ns: 0.0, spans: 0.0, covered_ns: 0.0 }
+        Pace { effort: 1.0, took_ns: 0.0, computed_ns: 0.0, spans: 0.0, covered_ns: 0.0, sealed_spans: 0.0 }
     }
 }
 
@@ -122,11 +126,18 @@ impl Pace {
         self.computed_ns = self.computed_ns * kept + computed.as_nanos() as f32;
         self.spans = self.spans * kept + spans as f32;
         self.covered_ns = self.covered_ns * kept + covered_ns as f32;
+        self.sealed_spans *= kept;
+    }
+
+    /// For a trace whose root is on this host.
+    pub fn note_sealed(&mut self, spans: usize) {
+        self.sealed_spans += spans as f32;
     }
 
     /// How many cores the host's traffic keeps busy, in all stages.
     pub fn cores(&self) -> f32 {
-        (self.took_ns + self.spans * OTHER_COST_NS) / self.covered_ns.max(BATCH_NS as f32)
+        (self.took_ns + self.spans * OTHER_COST_NS + self.sealed_spans * SEALING_COST_NS)
+            / self.covered_ns.max(BATCH_NS as f32)
     }
 
     /// The share of one thread that its linking takes.

@@ -133,6 +133,9 @@ pub struct Standing {
     pub view: u64,
     /// How much of the time its busiest stage computes.
     pub busy_percent: u8,
+    /// How much of the processor time that its machine wanted has lately gone to other machines.
+    #[serde(default)]
+    pub stolen_percent: u8,
     /// Its deliveries queue on most of its links.
     #[serde(default)]
     pub is_filling: bool,

@@ -159,6 +159,9 @@ pub(crate) struct Reach {
     pub answered: usize,
     pub answered_promptly: usize,
     pub median_round_trip: Duration,
+    /// How much of the processor time that its machine wanted has lately gone to other machines.
+    #[serde(default)]
+    pub stolen_percent: u8,
 }
 
 #[derive(Serialize, Deserialize)]

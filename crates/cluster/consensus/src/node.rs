@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqpath_platform::{Class, NodeId, Platform, Service, tagged};
+use reqpath_platform::{Class, NodeId, Platform, Service, StealGauge, tagged};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -56,6 +56,8 @@ pub(crate) struct Node {
     pub level: u32,
     /// When the last few leaders took over.
     pub successions: Mutex<VecDeque<Instant>>,
+    /// With the time of its last reading.
+    pub steal: Mutex<(StealGauge, Instant)>,
     pub detour: Mutex<Option<Detour>>,
     /// An order that waits to be carried out, and what the last survey said of one.
     pub founding: Mutex<Option<Founding>>,
@@ -74,6 +76,7 @@ impl Node {
     pub fn open(platform: Platform, config: Config, kind: Kind) -> Arc<Self> {
         let node = Arc::new(Self {
             machine: Machine::new(platform.clone(), kind),
+            steal: Mutex::new((StealGauge::new(platform.machine.processor_time()), Instant::now())),
             platform,
             founders: config.founders.clone().into(),
             config,

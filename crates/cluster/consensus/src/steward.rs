@@ -1,6 +1,7 @@
 //! The leader's care for the membership: it promotes learners, replaces dead voters, removes ids whose address has
 //! passed to another node, and steps aside for a voter that is better placed.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,8 @@ const CRIPPLING: Duration = Duration::from_millis(200);
 const LAG_ENTRIES_MAX: u64 = 1000;
 /// A successor's round trips must be this many times shorter.
 const QUICKER_FACTOR: u32 = 4;
+/// Every commit waits for the leader's threads, so it steps aside once it loses this much more time than another voter.
+const STARVED_BY_PERCENT: u8 = 30;
 const SUCCESSIONS_MAX: usize = 4;
 const SUCCESSION_MEMORY: Duration = Duration::from_secs(300);
 const CHANGE_LIMIT: Duration = Duration::from_secs(2);
@@ -111,7 +114,7 @@ impl Steward {
     ) -> Option<NodeId> {
         let fit_voters = claims.iter().filter(|(claim, _)| *claim == Claim::FitVoter);
         let best = fit_voters.filter_map(|(_, id)| Some((survey.of(*id).filter(|it| !it.is_witness)?.reach, *id)));
-        let best = best.max_by_key(|&(reach, id)| (reach.answered, reach.answered_promptly, id));
+        let best = best.max_by_key(|&(it, id)| (it.answered, it.answered_promptly, Reverse(it.stolen_percent), id));
         let is_unfit = self.unfit_since.contains_key(&session.identity.id) || node.config.is_witness;
         // Under load answers are late here and there, whereas a broken path stays the same one.
         let missed = claims.iter().map(|&(_, id)| id).filter(|id| !survey.round_trips.contains_key(id));
@@ -119,8 +122,9 @@ impl Steward {
         let own = node.reach();
         let is_better = |other: &Reach| {
             let is_quicker = own.median_round_trip > PROMPT.max(QUICKER_FACTOR * other.median_round_trip);
+            let is_freer = own.stolen_percent.saturating_sub(other.stolen_percent) >= STARVED_BY_PERCENT;
             other.answered + self.missed.len() > claims.len()
-                || other.answered >= own.answered && is_quicker && node.may_step_aside_for_speed()
+                || other.answered >= own.answered && (is_quicker || is_freer) && node.may_step_aside_for_speed()
         };
         // The leader's own calls may work while nobody's get through to it.
         let voters = Vec::from_iter(session.membership().voter_ids());

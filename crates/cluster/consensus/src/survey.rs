@@ -18,6 +18,7 @@ use crate::voters::settled_voters;
 pub(crate) const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 /// More than an Ethernet frame holds. A leader that gets only small packets would pass for sound, and take no command.
 const PROBE_BYTES: usize = 1600;
+const STEAL_INTERVAL: Duration = Duration::from_secs(2);
 /// A command takes about three round trips, so a leader slower than this is felt by every node.
 pub(crate) const PROMPT: Duration = Duration::from_millis(50);
 
@@ -192,7 +193,17 @@ impl Node {
             answered: round_trips.len(),
             answered_promptly: round_trips.partition_point(|taken| *taken < PROMPT),
             median_round_trip: round_trips.get(round_trips.len() / 2).copied().unwrap_or_default(),
+            stolen_percent: self.stolen_percent(),
         }
+    }
+
+    fn stolen_percent(&self) -> u8 {
+        let (gauge, read_at) = &mut *self.steal.lock();
+        if read_at.elapsed() >= STEAL_INTERVAL {
+            gauge.note(self.platform.machine.processor_time());
+            *read_at = Instant::now();
+        }
+        gauge.percent()
     }
 
     pub fn history(&self) -> History {

@@ -13,6 +13,7 @@ mod memory;
 mod network;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod steal;
 pub mod tagged;
 mod task;
 
@@ -27,6 +28,7 @@ pub use local::{
 };
 pub use memory::{Memory, Pressure, PressureGauge};
 pub use network::{Class, Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
+pub use steal::{ProcessorTime, StealGauge};
 pub use task::{owned, spawn};
 
 /// Given once, to a node that starts with an empty disk, and never used again.
@@ -76,6 +78,11 @@ pub trait Machine: Send + Sync + 'static {
     /// As of a moment ago.
     fn memory(&self) -> Memory {
         Memory::UNLIMITED
+    }
+
+    /// All zero where the system does not tell.
+    fn processor_time(&self) -> ProcessorTime {
+        ProcessorTime::default()
     }
 
     /// How long the calling thread has computed, which leaves out its waits for a core.

@@ -8,6 +8,7 @@ mod parcels;
 mod releases;
 mod rig;
 mod settings;
+mod speeds;
 mod spools;
 mod views;
 mod write_off;

@@ -132,6 +132,28 @@ fn a_trailing_node_is_benched_only_if_it_is_not_catching_up_and_the_others_have_
 }
 
 #[test]
+fn a_node_on_probation_has_time_to_load_its_hosts() {
+    let workers_after = |stalled_ms| {
+        let mut rig = Rig::with_nodes(3);
+        let run_stalled = |rig: &mut Rig, milliseconds| {
+            let stalled_ns = rig.at.time_ns;
+            rig.run(milliseconds, &[1, 2, 3], |heartbeat| {
+                let standing = heartbeat.work.as_mut().filter(|_| heartbeat.node == NodeId(2));
+                standing.into_iter().for_each(|standing| standing.linked_ns = stalled_ns);
+            });
+        };
+        run_stalled(&mut rig, 9000);
+        assert_eq!(rig.workers(), [1, 3]);
+        while rig.workers().len() < 3 {
+            rig.run(200, &[1, 2, 3], |_| {});
+        }
+        run_stalled(&mut rig, stalled_ms);
+        rig.workers().len()
+    };
+    assert_eq!([workers_after(2000), workers_after(3400)], [3, 2]);
+}
+
+#[test]
 fn a_trailing_node_stays_if_it_has_company_or_the_others_were_lately_pressed() {
     let workers_after = |trailing: &[u64], filling_until_s: i64| {
         let mut rig = Rig::with_nodes(5);

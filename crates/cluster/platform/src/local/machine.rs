@@ -1,10 +1,11 @@
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use procfs::{CurrentSI, KernelStats};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Machine, Memory, Uptime};
+use crate::{Machine, Memory, ProcessorTime, Uptime};
 
 /// A thread that mostly sleeps gets a core as soon as it wakes, however busy the other threads are.
 static URGENT: LazyLock<Runtime> = LazyLock::new(|| {
@@ -80,6 +81,17 @@ impl Machine for LocalMachine {
 
     fn memory(&self) -> Memory {
         super::memory::measure()
+    }
+
+    fn processor_time(&self) -> ProcessorTime {
+        let Ok(KernelStats { total, cpu_time: cores, .. }) = KernelStats::current() else { return Default::default() };
+        let mean = |milliseconds: u64| Duration::from_millis(milliseconds) / cores.len().max(1) as u32;
+        let interrupts_ms = total.irq_ms().unwrap_or(0) + total.softirq_ms().unwrap_or(0);
+        ProcessorTime {
+            used: mean(total.user_ms() + total.nice_ms() + total.system_ms() + interrupts_ms),
+            stolen: mean(total.steal_ms().unwrap_or(0)),
+            idle: mean(total.idle_ms() + total.iowait_ms().unwrap_or(0)),
+        }
     }
 
     fn thread_time(&self) -> Duration {

@@ -239,6 +239,11 @@ impl Server {
         self.dials.lock().memory = Some(memory);
     }
 
+    /// From now on its machine says that this share of its time is stolen. Its capacity must be limited to match.
+    pub fn report_steal(&self, share: f64) {
+        self.dials.lock().steal = Some((tokio::time::Instant::now(), share));
+    }
+
     /// What `/ready` says.
     pub fn readiness(&self) -> Result<()> {
         let Running { catalog, node, .. } = self.running.lock().clone();

@@ -9,7 +9,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use reqpath_platform::{Class, Disk, Handler, Machine, Memory, NetError, Network, Platform, Service, Uptime};
+use reqpath_platform::{
+    Class, Disk, Handler, Machine, Memory, NetError, Network, Platform, ProcessorTime, Service, Uptime,
+};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -23,6 +25,8 @@ pub(super) struct Dials {
     pub compute_delay: Duration,
     pub has_jumped: bool,
     pub memory: Option<Memory>,
+    /// Since when its hypervisor has taken this share of its time.
+    pub steal: Option<(Instant, f64)>,
     pub spans_linked: u64,
     pub time_to_link_a_span: Duration,
     pub linking_until: Option<Instant>,
@@ -74,6 +78,12 @@ impl Machine for Hardware {
 
     fn memory(&self) -> Memory {
         self.dials.lock().memory.unwrap_or(Memory::UNLIMITED)
+    }
+
+    fn processor_time(&self) -> ProcessorTime {
+        let Some((since, share)) = self.dials.lock().steal else { return ProcessorTime::default() };
+        let [used, stolen] = [1.0 - share, share].map(|share| since.elapsed().mul_f64(share));
+        ProcessorTime { used, stolen, idle: Duration::ZERO }
     }
 
     fn foresee_linking(&self, spans: u64) {

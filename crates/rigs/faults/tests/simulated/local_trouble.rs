@@ -74,3 +74,15 @@ fn a_connection_that_stalls_at_a_loss_parts_no_trace() {
     let (verdict, _) = survive(&Scenario { nodes: 4, injected_faults, ..lasting(28 * SECOND, 104) });
     assert!(verdict.prompt_complete.percent() >= 99.0 && !verdict.prompt_misses.contains_key("sealed_apart"));
 }
+
+#[test]
+fn a_leader_whose_processor_is_stolen_steps_aside() {
+    crate::survive_with(&Scenario::calm(1), async |rig| {
+        sleep(5 * SECOND).await;
+        let starved = rig.cluster.leader().unwrap();
+        starved.report_steal(0.5);
+        sleep(6 * SECOND).await;
+        assert!(!std::ptr::eq(starved, rig.cluster.leader().unwrap()));
+        Ok(())
+    });
+}
