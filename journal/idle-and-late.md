@@ -54,3 +54,7 @@ But they did not all stay: in the next 65 s there were 16 more views, of 97 to 1
 | The median node's share of a core | 7.3% | 7.2% |
 | The busiest node's | 16% | 18% |
 | The median node's memory | 114 MiB | 283 MiB |
+
+## What is left
+
+**Question.** On 16 nodes only the traces around the leader's loss are late. Do more nodes shorten the takeover enough, and what multiple of the peak do 40 hold?

@@ -30,5 +30,7 @@ A worker's speed was its work over its strain, against the others'. In the simul
 
 ## Not solved
 
+- In the simulation, a node loses 60% of its time as a backlog begins at second 13. Without this, about 45% of requests stay late. With it, three builds had 2.1, 13 and 1.1% late in seconds 30 to 60, against a goal of 1%.
+  A second wave of 5 s comes 12 to 25 s after the first. It is untraced.
 - A node that is slow for another reason than steal keeps its share in a backlog.
 - A starved node still stores blobs, joins stubs and answers queries.

@@ -193,3 +193,22 @@ fn an_overload_and_its_backlog_stay_inside_a_limit_of_memory() {
     println!("{unlimited}% and {limited}%");
     assert!(unlimited > 125 && limited < 100);
 }
+
+/// No node is set aside while all have a backlog, and with its full share this one keeps them all from working theirs off.
+#[test]
+#[should_panic(expected = "are still late")]
+fn known_issue_requests_are_in_time_soon_after_a_processor_is_stolen_in_a_backlog() {
+    let (scenario, mut began_ns) = (crowded(Limits { bandwidth: None, processor: Some(1.1e6) }), 0);
+    let (_, history) = survive_with(&scenario, async |rig| {
+        began_ns = rig.history.now_ns();
+        sleep(5 * SECOND).await;
+        rig.fleet.uplink.set_cut(true);
+        sleep(8 * SECOND).await;
+        rig.fleet.uplink.set_cut(false);
+        rig.cluster.servers[4].host.capacity.limit_processor(Some(0.44e6));
+        rig.cluster.servers[4].report_steal(0.6);
+        Ok(())
+    });
+    let (late, all) = crate::present::marked(&history, began_ns, 30..60, &["late"]);
+    assert!(late.len() * 100 <= all, "{} of {all} are still late", late.len());
+}
