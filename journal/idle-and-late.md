@@ -20,8 +20,8 @@ The runs recorded each stage's busy time, each thread's time and waits, each mac
 | Build | Nodes | Seed | In time | Spans per CPU second | Seen |
 | --- | --- | --- | --- | --- | --- |
 | `297947ff` | 12 | 6102 | 84.9% | 53,500 | One node lost 4.2 cores. Final after 5.5 s at the median |
-| The same, linking at idle priority | 12 | 6102 | 6.2% | | Two nodes lost 4 to 5 cores, and the rest were half idle |
-| The same, with three scheduling policies | 12 | 6102 | 31.6% | | They were the least robbed of 15, and then three of them were robbed |
+| The same, linking at idle priority | 12 | | 6.2% | | Two nodes lost 4 to 5 cores, and the rest were half idle |
+| The same, with three scheduling policies | 12 | | 31.6% | | They were the least robbed of 15, and then three of them were robbed |
 | Capacity by steal | 12 | 6102 | 98.6% | 60,300 | 2.9 s at the median |
 | The same | 12 | 6103 | 95.8% | | A sound node was set aside twice |
 | And digests | 12 | 6103 | 97.8% | 61,900 | Two nodes lost 3.4 to 4.5 cores |
@@ -58,3 +58,12 @@ But they did not all stay: in the next 65 s there were 16 more views, of 97 to 1
 ## What is left
 
 **Question.** On 16 nodes only the traces around the leader's loss are late. Do more nodes shorten the takeover enough, and what multiple of the peak do 40 hold?
+
+[The four runs](../docs/reference/performance.md#the-worst-day-at-full-size) were of `905d7fe1` with these mends, on seeds 7203, 7201, 7204 and 7202 in the table's order. No size passed once, so none was run three times.
+
+- **The takeover.** On 16 nodes there was a new leader 0.8 s after the pause and a new view after 1.5 s. One heir had its hosts after 2.0 s, and the horizon moved again after 3.8 s.
+  A trace that waits about 7 s for a late agent has only 3 s to spare. So 6% of the requests of seconds 45 to 55 were late, and on 24 nodes under 2%. The heirs' last 1.8 s are the first thing to cut.
+- **Twice the peak on 40 nodes** (seed 7205) had late traces throughout, and not only at the loss. That is untraced. Five times was not run: at 44,500 spans per CPU second it needs 350 cores, and they have 320.
+- **Half of the allowed misses are spent beforehand.** Requests marked `agent_dropped` are 0.4 to 0.5% in each run that kept up.
+- **Overload feeds itself.** On 12 nodes, four were robbed at once and one of them was set aside. The backlog then grew to 107 s, while sound nodes had 0.5 to 2 cores idle and a span cost 70% more than in the best run. Why it cost more is untraced.
+  Both runs of 12 with shared proofs collapsed, in the two largest borrowed clusters. Before any mend, two of three did. No run tells whether the proofs have a part in it.
