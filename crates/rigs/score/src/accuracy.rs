@@ -35,7 +35,7 @@ pub struct Scorer<'a> {
     is_share: bool,
     said: Vec<Said>,
     strangers: FxHashSet<SpanId>,
-    /// True roots whose traces were given a span from outside the key.
+    /// The spans that were given a child from outside the key.
     invaded: FxHashSet<usize>,
     trace_ids: FxHashSet<String>,
     complete: Share,
@@ -52,10 +52,12 @@ struct Marks {
     /// By instance and the window's first second.
     sure_links: FxHashMap<(Instance, i64), Share>,
     sure_links_by_service: FxHashMap<Name, Share>,
-    /// These three are by true root.
+    /// These two are by true root.
     whole: FxHashMap<usize, bool>,
-    invaded: FxHashSet<usize>,
     causes: FxHashMap<usize, Vec<usize>>,
+    /// The spans that were parted from their true child or parent, and those that were given a wrong child.
+    lacking: FxHashSet<usize>,
+    invaded: FxHashSet<usize>,
     link_claims: Claims,
     sure_failures: FxHashMap<Name, Share>,
 }
@@ -122,7 +124,7 @@ impl<'a> Scorer<'a> {
             let link = span.parent.or(trace.caused_by);
             let Some(said) = place.map(|place| &mut self.said[place]) else {
                 check("span stored twice", !self.strangers.insert(span.id));
-                self.invaded.extend(link.and_then(|id| self.key.place(id)).map(|place| self.key.roots[place]));
+                self.invaded.extend(link.and_then(|id| self.key.place(id)));
                 continue;
             };
             check("span stored twice", std::mem::replace(&mut said.stored, true));
@@ -155,16 +157,29 @@ impl<'a> Scorer<'a> {
         Tally { spans, ..self.mark_all(from_ns, |said| said.stored) }
     }
 
-    /// Of the traces with a call that a recorded server answered, and has no record of. All behind that call is missing too.
-    fn roots_that_lack_a_callee(&self) -> FxHashSet<usize> {
-        let Key { spans, parents, roots, .. } = self.key;
+    /// Those that a recorded server answered, and has no record of. All behind such a call is missing too.
+    fn calls_that_lack_a_callee(&self) -> Vec<usize> {
+        let Key { spans, parents, .. } = self.key;
         let requests = || spans.iter().zip(parents).filter(|(span, _)| span.kind == Kind::Server);
         let served: FxHashSet<Endpoint> = requests().map(|(span, _)| span.local).collect();
         let joined: FxHashSet<usize> = requests().filter_map(|(_, &call)| call).collect();
         let answered = spans.iter().enumerate().filter(|(_, it)| it.kind == Kind::Client && it.error == Some(false));
         let lacking =
             answered.filter(|(place, it)| !it.is_one_sided() && served.contains(&it.peer) && !joined.contains(place));
-        lacking.map(|(place, _)| roots[place]).collect()
+        lacking.map(|(place, _)| place).collect()
+    }
+
+    /// Whether it is a callee's work on a call that had timed out, and heads a trace of its own.
+    fn is_served_late(&self, place: usize) -> bool {
+        let spans = &self.key.spans;
+        let has_failed_caller = self.key.parents[place].is_some_and(|call| spans[call].failed());
+        self.said[place].is_root && spans[place].kind == Kind::Server && has_failed_caller
+    }
+
+    /// The root of the trace whose confidence answers for this span. That of a call cannot answer for work that came after its timeout.
+    fn rated_root(&self, place: usize) -> usize {
+        let mut ancestors = std::iter::successors(Some(place), |&place| self.key.parents[place]);
+        ancestors.find(|&place| self.is_served_late(place)).unwrap_or(self.key.roots[place])
     }
 
     fn mark_all(mut self, from_ns: i64, is_sampled: fn(Said) -> bool) -> Tally {
@@ -179,23 +194,30 @@ impl<'a> Scorer<'a> {
             if is_sampled(self.said[place]) {
                 self.mark(place, busy, &mut marks);
             } else if let Some(parent) = self.key.parents[place].filter(|&parent| self.said[parent].stored) {
-                *marks.whole.entry(root).or_insert(true) &= !fits(&self.key.spans[place], &self.key.spans[parent]);
+                let is_lacking = fits(&self.key.spans[place], &self.key.spans[parent]);
+                *marks.whole.entry(root).or_insert(true) &= !is_lacking;
+                marks.lacking.extend(is_lacking.then_some(parent));
             }
         }
         marks.whole.retain(|&root, _| is_sampled(self.said[root]));
         self.mark_failures(&mut marks);
-        let is_exact = |root: &usize| marks.whole.get(root) != Some(&false) && !marks.invaded.contains(root);
-        let (mut trace_claims, lacking) = (Claims::default(), self.roots_that_lack_a_callee());
-        for root in scored.filter(|&place| self.key.roots[place] == place) {
-            if let Some(confidence) = self.said[root].trace_confidence {
-                let is_exact = is_exact(&root) && !lacking.contains(&root);
-                trace_claims.add(confidence, is_exact);
-                if self.key.spans[root].kind == Kind::Server {
-                    add(&mut marks.totals, "traces sure and exact", confidence >= SURE && is_exact);
-                }
-                if confidence >= SURE {
-                    add(&mut marks.totals, "sure traces that are exact", is_exact);
-                }
+        let true_roots = |places: &mut dyn Iterator<Item = &usize>| -> FxHashSet<usize> {
+            places.map(|&place| self.key.roots[place]).collect()
+        };
+        let (mut trace_claims, unanswered) = (Claims::default(), self.calls_that_lack_a_callee());
+        let (invaded, incomplete) = (true_roots(&mut marks.invaded.iter()), true_roots(&mut unanswered.iter()));
+        let is_exact = |root: &usize| marks.whole.get(root) != Some(&false) && !invaded.contains(root);
+        let spoiled = marks.lacking.iter().chain(&marks.invaded).chain(&unanswered);
+        let spoiled: FxHashSet<usize> = spoiled.map(|&place| self.rated_root(place)).collect();
+        for root in scored.filter(|&place| self.key.roots[place] == place || self.is_served_late(place)) {
+            let Some(confidence) = self.said[root].trace_confidence else { continue };
+            trace_claims.add(confidence, !spoiled.contains(&root));
+            if confidence >= SURE {
+                add(&mut marks.totals, "sure traces that are exact", !spoiled.contains(&root));
+            }
+            if self.key.roots[root] == root && self.key.spans[root].kind == Kind::Server {
+                let is_whole = is_exact(&root) && !incomplete.contains(&root);
+                add(&mut marks.totals, "traces sure and exact", confidence >= SURE && is_whole);
             }
         }
         marks.totals.insert("traces marked complete", self.complete);
@@ -246,16 +268,16 @@ impl<'a> Scorer<'a> {
             }
         }
         if said.link != truth.parent {
-            let chosen_root = said.link.and_then(|id| key.place(id)).map(|chosen| key.roots[chosen]);
-            marks.invaded.extend(chosen_root.filter(|&chosen_root| chosen_root != root));
+            marks.invaded.extend(said.link.and_then(|id| key.place(id)));
         }
         if truth.parent.is_none() && is_call {
             add(&mut marks.totals, "background calls left alone", right);
         }
-        if key.parents[place].is_none() {
-            return;
-        }
+        let Some(parent) = key.parents[place] else { return };
         *marks.whole.entry(root).or_insert(true) &= right && !needlessly_split;
+        if !right || needlessly_split {
+            marks.lacking.extend([parent, place]);
+        }
         if !is_call {
             return add(&mut marks.totals, "joined links", right);
         }

@@ -187,3 +187,24 @@ fn only_an_unread_end_may_take_a_name_and_only_that_of_its_other_end() {
         [false, true, true]
     );
 }
+
+#[test]
+fn work_after_a_timeout_answers_to_the_confidence_of_its_own_trace() {
+    let spans: [Row; 5] = [
+        (1, "web", "server", 0, 100, true, None),
+        (2, "web", "client", 10, 60, true, Some(1)),
+        (3, "db", "server", 20, 500, false, Some(2)),
+        (4, "db", "client", 400, 450, false, Some(3)),
+        (5, "db", "server", 300, 600, false, None),
+    ];
+    let overconfidence = |late_confidence: f64| {
+        let mut traces = [trace(&[(1, None), (2, Some(1))]), trace(&[(3, None)]), trace(&[(5, None), (4, Some(5))])];
+        traces[1]["caused_by"] = id(2).into();
+        (traces[0]["confidence"], traces[1]["confidence"]) = (1.into(), late_confidence.into());
+        let dir = files(&spans, &traces);
+        let report = score_files(dir.path(), &dir.path().join("traces.jsonl"), 0.0).unwrap();
+        assert_eq!(report.shares["traces sure and exact"].hits, 0);
+        report.trace_overconfidence_percent
+    };
+    assert_eq!([0.0, 1.0].map(overconfidence), [Some(0.0), Some(50.0)]);
+}
