@@ -62,6 +62,6 @@ fn background_calls_of_a_class_that_requests_use_cost_them_little_more_than_sure
         process.background("query", at_ns);
     }
     let outcome = process.link();
-    let likely = outcome.requests_from(30.0).filter(|(_, confidence)| *confidence >= 0.8).count();
+    let likely = outcome.requests_from(30.0).filter(|(_, confidence)| *confidence >= 0.84).count();
     assert_at_least(100.0 * likely as f64 / outcome.requests_from(30.0).count() as f64, 97.0);
 }

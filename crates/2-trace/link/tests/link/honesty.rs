@@ -39,6 +39,7 @@ fn loops_that_two_requests_could_have_traded_are_not_sure() {
     let (sure, right) = sure_shares(&outcome);
     assert!(outcome.percent() < 85.0, "the loops were to be hard to tell apart");
     assert!(sure == 0.0 || right > 0.9, "{sure} are sure, and {right} of those right");
+    assert_at_least(outcome.percent_right_and_likely(|_| true), 35.0);
 }
 
 #[test]

@@ -12,6 +12,8 @@ use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms, serve_shop
 
 const BANDS: [f32; 4] = [0.999, 0.99, 0.97, 0.9];
 const SEEDS: u64 = 20;
+/// So many requests are rated 0.8 or more, even where none can be sure yet.
+const LIKELY_PERCENT_MIN: f64 = 55.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Band {
@@ -27,6 +29,8 @@ struct Band {
 struct Tally {
     bands: [Band; BANDS.len()],
     requests: f64,
+    /// Those that are rated 0.8 or more.
+    likely: f64,
 }
 
 impl Tally {
@@ -45,6 +49,7 @@ impl Tally {
             }));
             for (request, confidence) in outcome.requests_from(from_second) {
                 tally.requests += 1.0;
+                tally.likely += f64::from(confidence >= 0.8);
                 let Some(place) = BANDS.iter().position(|&least| confidence >= least) else { continue };
                 let band = &mut tally.bands[place];
                 band.requests += 1.0;
@@ -63,6 +68,7 @@ impl Tally {
             assert!(count(band) <= band.allowed + 3.0 * band.allowed.sqrt(), "too many lack a call: {self:?}");
         }
         assert_at_least(100.0 * self.bands.iter().map(|it| it.requests).sum::<f64>() / self.requests, percent_sure);
+        assert_at_least(100.0 * self.likely / self.requests, LIKELY_PERCENT_MIN);
     }
 }
 

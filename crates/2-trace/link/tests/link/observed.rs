@@ -471,6 +471,7 @@ fn a_late_jobs_second_call_is_neither_surely_anothers_nor_sure_background_work()
         let (sure, wrong) = (sure.clone().count(), sure.filter(|call| !outcome.is_right(call.id)).count());
         let disowned = percent_disowned(&process, &outcome, "users", 5.0);
         assert!(wrong == 0 || 50 * wrong < sure, "{wrong} of {sure} sure links are wrong, among {all}");
+        assert_at_least(outcome.percent_right_and_likely(|call| call.method.as_str() == "users"), 50.0);
         assert!(disowned < 1.0, "{disowned}% pass for background work");
     }
 }

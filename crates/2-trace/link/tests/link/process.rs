@@ -240,6 +240,14 @@ impl Outcome<'_> {
         100.0 * sure.count() as f64 / calls().count() as f64
     }
 
+    /// The percentage of these calls that are linked rightly with a confidence of 0.8 or more. Where little can be sure, a floor
+    /// on it keeps a matcher that doubts everything from passing.
+    pub fn percent_right_and_likely(&self, is_counted: impl Fn(&Span) -> bool) -> f64 {
+        let calls = || self.process.spans.iter().filter(|span| span.kind == Kind::Client && is_counted(span));
+        let likely = calls().filter(|call| self.links.get(&call.id).is_some_and(|(_, link)| link.confidence >= 0.8));
+        100.0 * likely.filter(|call| self.is_right(call.id)).count() as f64 / calls().count() as f64
+    }
+
     /// Those that began from this second on, with their confidences.
     pub fn requests_from(&self, second: f64) -> impl Iterator<Item = (&Span, f32)> {
         self.fragments.iter().filter_map(move |fragment| match fragment {

@@ -57,14 +57,14 @@ fn where_nothing_shows_whose_turn_it_was_the_links_are_not_sure_and_the_process_
         Scene { per_second: 160.0, share: 0.5, ..PLAIN },
         Scene { workers: 3, per_second: 280.0, ..PLAIN },
     ] {
-        let mut sure = Vec::new();
         for process in (0..4).map(|seed| scene.run(seed)) {
             let outcome = process.link();
-            sure.extend(outcome.links.iter().filter(|it| it.1.1.confidence >= 0.9).map(|it| outcome.is_right(*it.0)));
+            let sure = || outcome.links.iter().filter(|it| it.1.1.confidence >= 0.9);
+            let wrong = sure().filter(|it| !outcome.is_right(*it.0)).count();
+            assert!(10 * wrong <= sure().count(), "{wrong} of {} sure links are wrong", sure().count());
+            assert_at_least(outcome.percent_right_and_likely(|_| true), 20.0);
             assert!(outcome.percent_right_during(2.0..8.0) >= 90.0 || process.flagged_share_from(2.0) > 0.9);
         }
-        let wrong = sure.iter().filter(|&&is_right| !is_right).count();
-        assert!(10 * wrong <= sure.len(), "{wrong} of {} sure links are wrong", sure.len());
     }
 }
 
