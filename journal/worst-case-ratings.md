@@ -80,7 +80,7 @@ Doubting every trace with a timeout when it is sealed was not tried. It would ma
 
 ## The checks
 
-`.ci/checks/accuracy` and `bench` bound the part of the calibration error that is too high, the check more tightly than they bounded the whole before.
+`bench` bounds the whole calibration error, too high or too low, as it always did. `.ci/checks/accuracy` also bounds the part that is too high, more tightly than it bounded the whole before.
 The check also bounds each case's whole error: as before where that still holds, and else at a point over today's. Doubt of everything fails those bounds, and the floors on what is sure.
 
 ## Three later seeds
@@ -96,3 +96,5 @@ Of the right requests, links and background calls of seeds 0 to 59, 49, 88 and 2
 
 Not landed: with both bounds, `marrowgate`'s sure and exact traces are 8.5%, under the accuracy check's floor of 20. Which bound costs that was not measured. The likely one is the rare pause, since its jobs share their classes with requests. Next, try it only for requests that probes saw.
 That attempt is `df255682`.
+
+[Errors that leave no sign](errors-without-signs.md) has the causes and the bounds that landed. The guess above was wrong: the surplus bound cost `marrowgate` its traces.

@@ -7,6 +7,7 @@
 use reqpath_records::{Call, DoubtCause, Fragment, Name, Span};
 
 use crate::model::LONE_SHARE_MIN;
+use crate::track_record::DOUBT_MAX;
 use crate::window::{Slot, Window};
 
 /// A call is unwanted if no request believes this much in it.
@@ -122,8 +123,9 @@ impl<C: Copy> Unwanted<C> {
         }
         for claims in claims.chunk_by(|a, b| a.0 == b.0) {
             if let Fragment::Request { confidence, .. } = &mut window.fragments[claims[0].0] {
-                let lacks_none = claims.iter().map(|&(_, call, weight)| 1.0 - weight / totals[call]).product();
-                confidence.cap(DoubtCause::LoneCalls, lacks_none);
+                let lacks_none: f32 = claims.iter().map(|&(_, call, weight)| 1.0 - weight / totals[call]).product();
+                // Most such calls still find their request, so they only keep the others from being sure.
+                confidence.cap(DoubtCause::LoneCalls, lacks_none.max(1.0 - DOUBT_MAX));
             }
         }
     }

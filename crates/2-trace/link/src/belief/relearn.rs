@@ -30,7 +30,9 @@ struct Onset {
 
 impl Onset {
     fn has_lost_calls(self, tally: &Tally) -> bool {
-        let (linked, lone) = (tally.linked_calls - self.linked_calls, tally.lone_calls - self.lone_calls);
+        // Either count can fall, since `late_calls` moves calls from one to the other.
+        let linked = tally.linked_calls.saturating_sub(self.linked_calls);
+        let lone = tally.lone_calls.saturating_sub(self.lone_calls);
         lone >= LONE_CALLS_MIN && lone as f32 > DOUBT_MIN * linked as f32
     }
 }

@@ -88,7 +88,9 @@ impl Callee {
     }
 
     pub fn chance_of_idle_timer(&self) -> f32 {
-        let may_be_timer = self.waiters.lag_ns() >= IDLE_NS_MIN && self.waiters.explains_class();
+        // Without ties nothing tests the timer, and its last evidence would stand for good.
+        let is_tested = self.has_late_calls() && self.waiters.explains_class();
+        let may_be_timer = is_tested && self.waiters.lag_ns() >= IDLE_NS_MIN;
         if may_be_timer { self.waiters.chance_of_idle_timer() } else { 0.0 }
     }
 

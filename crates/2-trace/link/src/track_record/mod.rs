@@ -5,6 +5,7 @@
 //! nor than its process's lost calls and its method's age allow. `journal/track-record.md` has the figures of each bound.
 
 mod bursts;
+mod rare_pauses;
 mod riders;
 mod surplus;
 mod trades;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::share::Share;
 use crate::window::Window;
 use bursts::Bursts;
+use rare_pauses::RarePauses;
 use riders::Riders;
 use trades::Trades;
 use twins::Twins;
@@ -82,7 +84,6 @@ struct Method {
 pub struct TrackRecord {
     watermark_ns: i64,
     has_called: bool,
-    has_observed: bool,
     rounds: u64,
     requests: f32,
     /// Those that have shown their calls, of any method.
@@ -96,11 +97,10 @@ pub struct TrackRecord {
     lost: Share,
     /// The same for the calls that were given to another request as detached ones.
     strays: Share,
-    /// By class, in the first rounds: the calls that have ended, and those that have been decided.
-    first_calls: FxHashMap<Name, [f32; 2]>,
     twins: Twins,
     trades: Trades,
     riders: Riders,
+    rare_pauses: RarePauses,
     bursts: Bursts,
     values: Values,
     worst_case: WorstCase,
@@ -171,11 +171,6 @@ impl TrackRecord {
         let has_turned_over = self.rounds > FIRST_ROUNDS || self.requests + FEW_REQUESTS > open_requests();
         window.fragments[first..].iter().for_each(|fragment| self.note(fragment, has_turned_over));
         self.settle(window);
-        let loose = window.loose_calls(watermark_ns).filter(|call| self.is_of_a_new_class(call)).count() as f32;
-        let undecided =
-            Share { part: loose.max(self.undecided_first_calls(finished, &window.fragments[first..])), ..self.lost };
-        // Most of the undecided ones will find their requests, so they only keep others from being sure.
-        let lacks_no_undecided = (-undecided.leaning_on(0.0, 4.0)).exp().max(1.0 - DOUBT_MAX);
         self.twins.doubt(&mut window.fragments[first..]);
         self.riders.doubt(&mut window.fragments[first..]);
         let strays = self.strays.leaning_on(0.0, 4.0);
@@ -185,7 +180,6 @@ impl TrackRecord {
                     let is_observed = !calls.is_empty() && !calls.iter().any(|call| is_inferred(&call.span));
                     self.bound_request(request, confidence, is_observed);
                     lower(confidence, DoubtCause::TrackRecord, strays);
-                    confidence.cap(DoubtCause::LoneCalls, lacks_no_undecided);
                     calls.iter_mut().for_each(|call| self.bound_link(call));
                 }
                 Fragment::Detached { call, .. } => self.bound_link(call),
@@ -196,6 +190,7 @@ impl TrackRecord {
         self.worst_case.bound(window, first, watermark_ns, kept);
         // These caps come last, since the worst case adds its doubt to what it finds, and counts the same lost calls.
         self.trades.doubt(&mut window.fragments[first..]);
+        self.rare_pauses.doubt(finished, &mut window.fragments[first..]);
         let has_lost_none = (-self.lost.leaning_on(0.0, 4.0)).exp();
         for fragment in &mut window.fragments[first..] {
             if let Fragment::Request { confidence, .. } = fragment {
@@ -204,28 +199,8 @@ impl TrackRecord {
         }
     }
 
-    /// Requests leave while an engine still holds the first such calls, so those count as lost until one is decided.
     fn is_of_a_new_class(&self, call: &Span) -> bool {
         is_unexplained(call) && !self.classes.contains_key(&call.method)
-    }
-
-    /// A cold engine may hold a class's calls for requests that are open, and only later find that they were the late ones of others.
-    fn undecided_first_calls(&mut self, finished: &[&Span], decided: &[Fragment]) -> f32 {
-        if self.rounds > FIRST_ROUNDS {
-            self.first_calls = FxHashMap::default();
-            return 0.0;
-        }
-        self.has_observed |= finished.iter().any(|span| !is_inferred(span));
-        let spans = finished
-            .iter()
-            .map(|&span| (span, 0))
-            .chain(decided.iter().flat_map(Fragment::spans).map(|span| (span, 1)));
-        for (call, side) in spans.filter(|(span, _)| span.kind == Kind::Client && is_unexplained(span)) {
-            self.first_calls.entry(call.method).or_default()[side] += 1.0;
-        }
-        // Observed calls leave with their requests, so beside them a backlog of others is suspect for longer.
-        let suspects = self.first_calls.values().filter(|[_, decided]| self.has_observed || *decided == 0.0);
-        suspects.map(|[ended, decided]| (ended - decided).max(0.0)).sum()
     }
 
     /// Returns the share of the earlier counts that still holds.

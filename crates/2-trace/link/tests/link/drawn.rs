@@ -26,9 +26,9 @@ const UNEVEN_SEEDS: [u64; 20] = [
 ];
 /// Requests take others' calls as a surplus, a job's rate hides their lone calls, they trade a run of calls, or a few
 /// of their late calls are lost or still undecided.
-const UNFELT_SEEDS: [u64; 20] = [
+const UNFELT_SEEDS: [u64; 23] = [
     71047, 71316, 72549, 100056, 100995, 101183, 71770, 100332, 102062, 104492, 22042, 102226, 102545, 104862, 201226,
-    301901, 302185, 401746, 401786, 502011,
+    301901, 302185, 401746, 401786, 502011, 700319, 701370, 801300,
 ];
 const REQUESTS_MAX: f64 = 3000.0;
 
