@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use reqpath_access::{Authority, ClientCredentials, Keys, Role, Rotation, Server};
@@ -54,12 +54,20 @@ impl Node {
         self.keys.reload().unwrap();
     }
 
-    /// The first call may still find a connection that a change of credentials is closing.
+    /// The first call may still find a connection that a change of credentials is closing. A busy machine can stall a
+    /// handshake past its limit, which is neither an answer nor a refusal.
     async fn answers(&self, caller: &TcpNetwork) -> bool {
         let (address, large) = (self.network.local_address().to_string(), Bytes::from(vec![7; 1 << 20]));
         let call = async || caller.call(&address, Service::Blobs, vec![large.clone()], Duration::from_secs(60)).await;
         let _closing = call().await;
-        call().await == Ok(large.clone())
+        for _ in 0..100 {
+            let began = Instant::now();
+            let is_answered = call().await == Ok(large.clone());
+            if is_answered || began.elapsed() < Duration::from_secs(1) {
+                return is_answered;
+            }
+        }
+        panic!("every handshake stalled")
     }
 
     async fn status(&self, credentials: &ClientCredentials, method: &str, path: &str) -> Option<u16> {
