@@ -191,7 +191,11 @@ fn one_that_holds_a_long_requests_spans_is_waited_for_and_pins_log_objects_for_t
         ensure!(!is_kept(), "the ingest log is not trimmed");
         Ok(())
     };
-    scenario.run_with(script).unwrap();
+    let (verdict, history) = scenario.run_with(script).unwrap();
+    let ledger = closing_ledger(&history);
+    println!("{ledger:?}\n{verdict}");
+    assert!(verdict.breaches.0.keys().all(|(_, fault)| OF_ANY_LOSS.contains(fault)));
+    assert_eq!(counted_as_lost(&ledger), verdict.acknowledged_spans - ledger.in_traces);
 }
 
 #[test]
