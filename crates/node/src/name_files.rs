@@ -59,3 +59,47 @@ fn unnamed_file(folder: &Path) -> io::Result<File> {
     (0..FILE_BYTES / zeros.len()).try_for_each(|_| file.write_all(&zeros))?;
     Ok(file)
 }
+
+#[cfg(test)]
+mod tests {
+    use reqpath_platform::simulation;
+    use reqpath_records::Name;
+
+    use super::*;
+
+    /// One test, since the names belong to the whole process.
+    #[test]
+    fn files_come_only_as_they_are_wanted_and_the_disk_has_room_and_leave_nothing_in_the_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let text = |number: usize| format!("{number:01000}");
+        simulation::run(1, async |world| {
+            let (disk, mut names) = (world.host("node").disk.clone(), Vec::new());
+            let files_after = async |wait| {
+                sleep(wait).await;
+                NameStorage::file_bytes() / FILE_BYTES
+            };
+            let mut add_names_until_a_file_is_wanted = || {
+                while !NameStorage::wants_file() {
+                    names.push(Name::new(&text(names.len())));
+                }
+            };
+            let script = async {
+                assert_eq!(files_after(2 * RELEASE_INTERVAL).await, 0);
+                disk.set_full(true);
+                add_names_until_a_file_is_wanted();
+                assert_eq!(files_after(2 * RETRY_AFTER).await, 0);
+                disk.set_full(false);
+                assert_eq!(files_after(2 * RETRY_AFTER).await, 2, "one is in use, and one in reserve");
+                let heap_bytes = NameStorage::heap_bytes();
+                add_names_until_a_file_is_wanted();
+                assert_eq!((files_after(2 * RELEASE_INTERVAL).await, NameStorage::heap_bytes()), (3, heap_bytes));
+            };
+            tokio::select! {
+                () = script => {}
+                never = run(&*disk, folder.path()) => match never {},
+            }
+            assert!(names.iter().enumerate().all(|(number, name)| name.as_str() == text(number)));
+        });
+        assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+    }
+}
