@@ -55,6 +55,9 @@ pub struct StatusSummary {
     /// Unless some hosts' counts are out of reach.
     pub ledger: Option<Ledger>,
     late_by_ms: Vec<(Name, u64)>,
+    /// A late agent's last batches are overdue as they come, and it counts as stopped before they are in traces.
+    #[serde(default)]
+    stopped_late_by_ms: Vec<(Name, u64)>,
     silent_for_ms: Vec<(Name, u64)>,
     /// From when some of those count as hosts without agents.
     gone_since_ns: BTreeMap<Name, i64>,
@@ -115,6 +118,11 @@ impl StatusSummary {
         let awaited = status.agents.iter().filter(|it| !it.retired && (it.lag_ms as i64) < RETIRED_AFTER_MS);
         let is_restarted =
             |it: &&AgentStatus| !it.losses.is_empty() && it.ledger.dropped == 0 && it.ledger.refused == 0;
+        let has_stopped_late = |agent: &&AgentStatus| {
+            let unheard_ns = status.now_ns - agent.heard_ns;
+            let was_late = agent.lag_ms as i64 - unheard_ns / MILLISECOND_NS > USUAL_LAG_MS as i64;
+            agent.state == AgentState::Stopped && was_late && unheard_ns < FINAL_WITHIN_NS
+        };
         let long_silent = status.agents.iter().filter(|agent| agent.has_gone(status.now_ns));
         let lag_ms = status.unexplained_lag_ms();
         let mut long_requests = BTreeMap::new();
@@ -139,6 +147,7 @@ impl StatusSummary {
             taken_ns: status.now_ns,
             lags_ms: awaited.filter(|it| it.lag_ms > USUAL_LAG_MS).map(|it| (it.host, it.lag_ms)).collect(),
             late_by_ms: lags_ms(AgentState::Late),
+            stopped_late_by_ms: status.agents.iter().filter(has_stopped_late).map(|it| (it.host, it.lag_ms)).collect(),
             silent_for_ms: lags_ms(AgentState::Silent),
             gone_since_ns: long_silent.map(|it| (it.host, it.heard_ns + GONE_AFTER_NS)).collect(),
             lag_ms,
@@ -331,7 +340,7 @@ impl StatusSnapshot {
         };
         let is_behind = self.lag_ms > USUAL_LAG_MS && reaches_period(None, self.lag_ms);
         let causes = [
-            agents(&self.late_by_ms, "late by", true),
+            agents(&[&self.late_by_ms[..], &self.stopped_late_by_ms].concat(), "late by", true),
             agents(&self.silent_for_ms, "silent for", false),
             rollup.and_then(silences),
             self.uncaptured(period, 0, USUAL_LAG_MS),

@@ -35,6 +35,11 @@ impl Withheld {
         self.0.extract_if(.., |it| it.blob == blob).for_each(|it| table.add_published(blob, it.summary, stamp_ns));
     }
 
+    /// In cluster time, when the oldest of their traces began.
+    pub fn since_ns(&self) -> Option<i64> {
+        self.0.iter().map(|it| it.summary.coverage.start_ns.min.saturating_add(it.ahead_ns)).min()
+    }
+
     pub fn spans(&self) -> u64 {
         self.0.iter().map(|segment| segment.summary.spans).sum()
     }

@@ -841,6 +841,21 @@ async fn an_agent_that_has_just_stopped_makes_answers_partial_as_a_late_one_does
 }
 
 #[tokio::test]
+async fn a_late_agent_that_stops_makes_answers_partial_until_its_last_batches_are_in_traces() {
+    fn stop(status: &mut Status, heard_ago_s: i64) {
+        absent(status, AgentState::Stopped, 30 + heard_ago_s as u64);
+        status.agents[0].heard_ns = NOW_NS - heard_ago_s * SECOND_NS;
+    }
+    for (health, ago_s, is_partial) in [(Amended(|it| stop(it, 0)), 36, true), (Amended(|it| stop(it, 11)), 47, false)]
+    {
+        let routes = reqpath_api::router(Arc::new(MemoryTraces::new([])), Arc::new(health));
+        let [since, until] = [ago_s, ago_s - 1].map(|ago_s| NOW_NS - ago_s * SECOND_NS);
+        let found = Server::of(routes).await.json(&format!("/api/v1/traces?since={since}&until={until}"), 200).await;
+        assert_eq!(found["coverage"]["partial_because"].to_string().contains("1 agent is late"), is_partial);
+    }
+}
+
+#[tokio::test]
 async fn no_id_is_denied_while_a_request_hangs() {
     fn open(status: &mut Status, ago_s: [i64; 2]) {
         let [from_ns, until_ns] = ago_s.map(|ago_s| NOW_NS - ago_s * SECOND_NS);

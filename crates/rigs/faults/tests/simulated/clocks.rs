@@ -138,6 +138,16 @@ fn clocks_that_are_set_back_while_all_nodes_are_down_hide_no_lateness() {
     }
 }
 
+/// Agents date their own backlogs. Only the nodes can answer for the traces that waited for a late one as they went down.
+#[test]
+fn clocks_that_are_set_back_beside_late_agents_hide_no_lateness() {
+    survive_with(&Scenario::calm(44), async |rig| {
+        sleep(WARM).await;
+        stop_all(rig, Server::lose_power, 12 * SECOND, 11 * SECOND_NS).await;
+        join_all(rig.cluster.servers.iter().map(Server::wait_until_ready)).await.into_iter().collect()
+    });
+}
+
 /// Seed 116 found such a trace shown with a stamp that lay in the future.
 #[test]
 fn a_trace_that_was_committed_but_not_shown_waits_until_its_stamp_makes_it_late() {
@@ -152,6 +162,9 @@ fn a_trace_that_was_committed_but_not_shown_waits_until_its_stamp_makes_it_late(
             sleep(3 * SECOND).await;
             let stamp_ns = |state: &State| state.segments.visible().map(|segment| segment.sealed_ns.max).max();
             ensure!(rig.cluster.any().catalog().unwrap().read(stamp_ns) <= Some(rig.world.now_ns()));
+            sleep(3 * SECOND).await;
+            let backlog_ms = rig.cluster.any().partial_status().await?.backlog_ms;
+            ensure!(backlog_ms > 6000, "a backlog of {backlog_ms} ms does not tell of it");
             Ok(())
         });
     }
