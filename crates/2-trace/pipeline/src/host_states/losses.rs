@@ -93,8 +93,8 @@ impl Losses {
                 Taken::Stored { watermark_ns, .. } => Some(watermark_ns),
                 _ => None,
             });
-            // A new stream's counts can come before any of its batches.
-            let earlier_ns = arrival.backlog_since_ns.or(self.reached.map(|it| it.1));
+            // A new stream's counts can come before any of its batches, whose cuts may be well after their spans.
+            let earlier_ns = arrival.backlog_since_ns.into_iter().chain(self.reached.map(|it| it.1)).min();
             let reached_ns = own.map(|it| it.1).chain(first_ns).next().or(earlier_ns);
             self.note(reached_ns.map_or(heard_ns, |ns| ns.min(heard_ns)), now_ns);
         }
