@@ -128,3 +128,17 @@ The last is a limit of any restore. Agents that shipped for a minute after the b
 With one of three nodes unplugged, cluster time leapt by 20 s, and shipments were pushed back for 1.9 s. The status waited 1.5 s for agents to follow a leap, and then showed all as 21 s late.
 It now waits 2.5 s. That narrows the window and does not close it: an agent needs one answer to learn the time and another for its next batch, so two waits of 1.3 s would still show it late for a moment.
 Taking the leap off the agents' ages was considered and not built. A node that starts with a wrong clock sees a leap too, and would then show a dead agent as prompt.
+
+## Sweeps with `--exact` on `4ae32535`
+
+Of 2,250 new seeds from 840,000, 8,400,000, 10,840,000, 20,840,000 and 30,840,000, 8 failed. None lost or doubled a span. The machine had no time for the 5,000.
+
+| Seed | Cause | Now |
+| --- | --- | --- |
+| 840,560 and 8,400,544 | An agent that was 30 s late stopped. It then no longer counted as late, though its last batches were not yet in traces | Answers count it as late for 10 s more. `a_late_agent_that_stops_makes_answers_partial_until_its_last_batches_are_in_traces` |
+| 840,628 | A committed trace was withheld after an unmeasured outage, and the status did not tell of it | It counts in `backlog_ms`. I first blamed a wait in the join, and then a hand-over; printing each fragment showed the commit |
+| 840,613 | A late agent's new stream reported a drop before any batch. The period of loss began at its first cut, 5 s after the spans | It begins no later than the host had reached. Only the pinned scenario holds this |
+| 8,400,531 | A next owner announced batches from after a clock's step, and its linker had yet to tell of the former clock. An older request was dated an hour ahead | The announcement tells it. `a_clock_that_was_set_is_told_with_the_progress_that_passes_it` |
+| 8,400,712 | A call was linked again without its request, and its matcher held it for 24 s without doubting it | **Open** |
+| 8,400,760 | A trace is misdated by its host's step of 20 s | **Open,** and not traced |
+| 10,840,490 | After a write-off, `caller_missing` denies a stored call | **Open,** and not traced |

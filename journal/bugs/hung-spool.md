@@ -23,5 +23,6 @@ earlier one, and remove that before the batch had been sent. A segment now stays
 **Cost.** A hand-over between threads for each write of the tally. On a disk that is merely slow, a batch may ship
 before it is durable.
 
-**Left, and not taken.** A kill during the hang loses what had not been shipped, with a gap but no count. A backlog that
+**Left, and not taken.** A kill during the hang loses what had not been shipped, with a gap but no count. The ledger still adds up, since the
+cluster takes the next start for an old copy of the disk: `hung_spools.rs` kills 48 agents in hangs of the tally alone and of the whole disk. A backlog that
 is only on the disk still waits for it, and so does a start.

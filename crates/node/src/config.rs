@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use reqpath_blobs::BlobsConfig;
 use reqpath_catalog::Retention;
+use reqpath_platform::Memory;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +88,16 @@ impl Config {
         read().with_context(|| path.display().to_string())
     }
 
+    /// A node that could not even idle inside its limit would hold all the others back.
+    pub(crate) fn check_memory(&self, memory: Memory) -> Result<()> {
+        let limit = ByteSize::b(memory.limit_bytes);
+        ensure!(
+            self.witness || limit >= MEMORY_MIN,
+            "a node needs {MEMORY_MIN} of memory, and its cgroup or its machine leaves it {limit}"
+        );
+        Ok(())
+    }
+
     /// Only its owner can read the file, since S3 keys may be added to it.
     pub fn save(&self, path: &Path) -> Result<()> {
         let text = toml::to_string(self)?;
@@ -103,6 +114,15 @@ fn parse(text: &str) -> Result<Config> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_witness_starts_with_too_little_memory() {
+        let starts = |(witness, mib): (bool, u64)| {
+            let config = Config { witness, ..Config::local("data".into(), 1, "a:2".into(), vec!["a:2".into()]) };
+            config.check_memory(Memory { used_bytes: 0, limit_bytes: mib << 20 }).is_ok()
+        };
+        assert_eq!([(false, 255), (false, 256), (true, 100)].map(starts), [false, true, true]);
+    }
 
     #[test]
     fn the_store_s_certificates_are_found_beside_the_file() {

@@ -329,6 +329,11 @@ impl Health for NodeHealth {
             ),
             counter("spans_taken_over", "Unsealed spans that this node took over to link", &taken_over.into()),
             counter("letters_sent_again", "Stubs and fragments that this node sent again", &sent_again.into()),
+            counter(
+                "early_flushes",
+                "Times that a host's open requests were split, since this node's memory was nearly used up",
+                &self.pipeline.early_flushes().into(),
+            ),
             gauge("assembling_spans", "Spans in this node's assembler", assembling),
             gauge("sealing_spans", "Spans in traces that wait for this node's next commit", sealing),
             gauge("view", "The number of the view, which rises whenever a node gets or loses a lease", view),

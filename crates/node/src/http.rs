@@ -18,7 +18,7 @@ use reqpath_api::{HashKeys, Problem};
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
 use reqpath_kubernetes::Api;
-use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
+use reqpath_platform::{LocalDisk, LocalMachine, Machine, Platform, TcpNetwork};
 use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
 use reqpath_rollout::{Answer, CHECK_IN_PATH, CheckIn, Inventory};
 use tower::ServiceExt;
@@ -48,6 +48,7 @@ pub enum Restart {
 /// `kubernetes` has the name of the pod's machine.
 pub async fn serve(mut config: Config, founding: Founding, kubernetes: Option<(Api, String)>) -> Result<Restart> {
     config.memory.into_iter().for_each(|memory| LocalMachine::limit_memory(memory.as_u64()));
+    config.check_memory(LocalMachine.memory())?;
     config.origin = config.origin.or(founding.recorded_origin());
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
     if let Some((api, machine)) = kubernetes.as_ref().filter(|_| config.zone.is_none()) {
@@ -132,8 +133,9 @@ async fn ready(State(front): State<Arc<Front>>) -> Result<&'static str, (StatusC
 async fn once_started(State(front): State<Arc<Front>>, request: Request) -> Response {
     match front.started() {
         Ok((_, routes)) => {
-            let staleness = front.catalog.staleness().map(|_| [(STALE_HEADER, "true")]);
-            (staleness, routes.clone().oneshot(request).await).into_response()
+            // A request may wait for the catalog, and its answer is then as fresh as that.
+            let answer = routes.clone().oneshot(request).await;
+            (front.catalog.staleness().map(|_| [(STALE_HEADER, "true")]), answer).into_response()
         }
         Err((_, cause)) if request.uri().path().starts_with("/api/v1/") => Problem::unavailable(cause).into_response(),
         Err((status, cause)) if let Some(form) = otlp::Form::of(request.headers()) => form.failure(status, &cause),

@@ -37,6 +37,7 @@ pub(crate) struct Context {
     pub send_heartbeat_now: Notify,
     pub relinked_spans: AtomicU64,
     pub resent_messages: AtomicU64,
+    pub early_flushes: AtomicU64,
     pub served: Mutex<ServedByService>,
     pub possibly_uncounted: AtomicU64,
 }

@@ -89,6 +89,7 @@ impl Pipelines {
             send_heartbeat_now: Notify::new(),
             relinked_spans: AtomicU64::default(),
             resent_messages: AtomicU64::default(),
+            early_flushes: AtomicU64::default(),
             served: Mutex::default(),
             possibly_uncounted: AtomicU64::default(),
             platform,
@@ -122,6 +123,11 @@ impl Pipelines {
     /// that it sent again.
     pub fn redone(&self) -> [u64; 2] {
         [&self.context.relinked_spans, &self.context.resent_messages].map(|count| count.load(Relaxed))
+    }
+
+    /// How often a host's matcher has had to decide all that it held, for want of memory.
+    pub fn early_flushes(&self) -> u64 {
+        self.context.early_flushes.load(Relaxed)
     }
 
     /// Since the process began, on the hosts that it owned when their batches were stored. Repeats are left out.

@@ -120,6 +120,9 @@ pub(crate) async fn run(pipeline: Arc<Pipeline>) -> Result<()> {
             let sealed_calls =
                 announcement.sealed_calls.extract_if(.., |it| host_state.sealed.contains(it.ordinal)).collect();
             pipeline.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
+            for former in std::mem::take(&mut announcement.former_clocks) {
+                pipeline.tell_assembler(Input::FormerClock(announcement.host, former));
+            }
             pipeline.tell_assembler(Input::Announced(host_state.finish_announcing(announcement, now)));
         }
 
@@ -168,6 +171,7 @@ fn moment(pipeline: &Pipeline, others: &Others) -> Moment {
         is_overloaded: others.is_overloaded,
         is_fleet_cut_off: others.is_fleet_cut_off,
         is_short_of_memory,
+        memory: pipeline.context.platform.machine.memory(),
         reach_ns_max: others.reach_ns_max,
     }
 }
@@ -248,6 +252,9 @@ fn choose(
             }
             tasks.push(Vec::new());
             spans = if is_hot { task_spans } else { 0 };
+        }
+        if host_state.must_free_memory(now) && pipeline.context.early_flushes.fetch_add(1, Relaxed) == 0 {
+            tracing::warn!("memory is nearly used up, so traces are split: give this node more, or add nodes");
         }
         let mut job = host_state.begin(host, grant, skips_ns, workers, is_leaving(host));
         job.effort = job.effort.min(effort_max);

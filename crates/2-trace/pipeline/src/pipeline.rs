@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use reqpath_assemble::{Assembler, ForgottenCalls, Origin};
 use reqpath_catalog::{LiveWindow, Moment, Pacing, State, Worker};
-use reqpath_records::{Announced, Linked, Name, Span, View, WorkerId};
+use reqpath_records::{Announced, FormerClock, Linked, Name, Span, View, WorkerId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::context::{Context, SharedAssembler};
@@ -68,6 +68,8 @@ pub(crate) enum Input {
     /// All receipts from before the view have come, and none from after it.
     View(Arc<View>, Vec<(WorkerId, Worker)>),
     Announced(Vec<Announced>),
+    /// One that the next announcement leaves behind, ahead of its host's linker.
+    FormerClock(Name, FormerClock),
     Linked(Box<Linked>),
     /// What workers that took over a join partition after this view have not heard.
     Again {

@@ -22,7 +22,9 @@ pub(crate) fn explain_reason(reason: Reason) -> String {
         }
         "calls_missing" => format!("A request may lack calls, at a time when calls from {host} went unrecorded."),
         "parent_missing" => format!("The request that made this call on {host} was not recorded."),
-        "parent_open" => format!("The request that made this call was still open in the last report from {host}."),
+        "parent_open" => format!(
+            "The request that made this call was still open when {host} fell silent, or when its node ran out of memory."
+        ),
         "parent_not_found" => format!("A request on {host} probably made this call, but it could not be told which."),
         "matcher_failed" => format!("Matching failed for a process on {host}, so its calls were left unlinked."),
         "end_not_seen" => format!("The agent on {host} never saw a request end."),

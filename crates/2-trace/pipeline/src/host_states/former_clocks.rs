@@ -29,6 +29,12 @@ fn place(stored: &Stored) -> Place {
     (stored.ordinals.end, stored.position, stored.bytes.start)
 }
 
+/// Between two batches, each given by its watermark and anchor. If the host's own times ran on as usual, it is its
+/// reckoning of cluster time that has moved.
+pub(crate) fn has_clock_jumped((old_ns, old): (i64, ClockAnchor), (new_ns, new): (i64, ClockAnchor)) -> bool {
+    new.has_jumped_from(old) && !(0..BATCH_GAP_NS_MAX).contains(&new_ns.saturating_sub(old_ns))
+}
+
 impl Dated {
     pub fn of(stored: &Stored, batch: &Batch) -> Option<Self> {
         Some(Dated(place(stored), batch.anchor?, batch.watermark_ns))
@@ -42,10 +48,8 @@ impl FormerClocks {
             return false;
         }
         let Some(Dated((until_ordinal, ..), old, old_watermark_ns)) = self.newest.replace(batch) else { return false };
-        // If the host's own times ran on as usual, it is its reckoning of cluster time that has moved.
-        let has_run_on = (0..BATCH_GAP_NS_MAX).contains(&watermark_ns.saturating_sub(old_watermark_ns));
         let is_new = self.clocks.last().is_none_or(|last| last.until_ordinal < until_ordinal);
-        let has_jumped = anchor.has_jumped_from(old) && !has_run_on && is_new;
+        let has_jumped = is_new && has_clock_jumped((old_watermark_ns, old), (watermark_ns, anchor));
         if has_jumped {
             self.clocks.drain(..self.clocks.len().saturating_sub(FormerClock::KEPT_MAX - 1));
             self.clocks.push(FormerClock { until_ordinal, offset_ns: old.offset_ns });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_records::{Announced, Batch, BatchEnd, FINAL_WITHIN_NS, MILLISECOND_NS, Name, Span};
+use reqpath_records::{Announced, Batch, BatchEnd, FINAL_WITHIN_NS, FormerClock, MILLISECOND_NS, Name, Span};
 use tokio::time::Instant;
 
 use super::credit::{REACH_NS, WINDOW_NS};
@@ -11,7 +11,7 @@ use super::job::{decode, keep_wanted};
 use super::{Host, Moment};
 use crate::Context;
 use crate::fetch::fetch_all;
-use crate::host_states::Stored;
+use crate::host_states::{Stored, has_clock_jumped};
 use crate::ordinals::Ordinals;
 
 /// An announcement costs a second join key for each span, which a linker that is about to take them can do without.
@@ -54,6 +54,8 @@ pub(crate) struct Announcement {
     unwanted: Ordinals,
     /// Those that their callers gave up, and whose callees may be yet to come.
     pub sealed_calls: Vec<Span>,
+    /// Those that its batches leave behind. Without them, its progress would date older spans by the new clock.
+    pub former_clocks: Vec<FormerClock>,
     /// One for each batch, as far as they could be read.
     pub made: Vec<(Announced, BatchEnd)>,
 }
@@ -154,6 +156,7 @@ impl Host {
             survivors: if joined.announced == 0 { self.survivors.clone() } else { Vec::new() },
             unwanted: self.spoken_for(),
             sealed_calls: Vec::new(),
+            former_clocks: Vec::new(),
             made: Vec::new(),
         });
         self.work.joined.is_announcing = announcement.is_some();
@@ -196,14 +199,22 @@ impl Announcement {
             let given_up = batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.was_left());
             self.sealed_calls = given_up.filter(|span| self.unwanted.contains(span.ordinal)).copied().collect();
             keep_wanted(&mut batches, |ordinal| !self.unwanted.contains(ordinal));
-            batches.iter().for_each(|batch| self.add(batch));
+            for (index, batch) in batches.iter().enumerate() {
+                self.add(batch, self.batches[index].ordinals.start);
+            }
             self
         };
         context.platform.compute(read).await
     }
 
-    fn add(&mut self, batch: &Batch) {
+    fn add(&mut self, batch: &Batch, first_ordinal: u64) {
         let end = BatchEnd::of(batch);
+        let dated = |end: BatchEnd| Some((end.watermark_ns, end.anchor?));
+        if let Some((old, new)) = self.before.and_then(dated).zip(dated(end))
+            && has_clock_jumped(old, new)
+        {
+            self.former_clocks.push(FormerClock { until_ordinal: first_ordinal, offset_ns: old.1.offset_ns });
+        }
         let Some(mut announced) = Announced::of(self.before.replace(end), std::slice::from_ref(batch)) else { return };
         // The last owner's linker had yet to tell of the newest open spans, and this progress passes them.
         if std::mem::take(&mut self.is_new) {
@@ -215,9 +226,29 @@ impl Announcement {
 
 #[cfg(test)]
 mod tests {
-    use reqpath_records::{Instance, Kind, SpanId};
+    use reqpath_records::{ClockAnchor, Instance, Kind, SECOND_NS, SpanId};
 
     use super::*;
+
+    fn first_of_a_next_owner(left_off: &Batch) -> Announcement {
+        let (view, first, needs_anchor, batches, survivors, unwanted, sealed_calls, former_clocks, made) =
+            Default::default();
+        let (host, before) = (left_off.host, Some(BatchEnd::of(left_off)));
+        Announcement {
+            host,
+            view,
+            first,
+            before,
+            is_new: true,
+            needs_anchor,
+            batches,
+            survivors,
+            unwanted,
+            sealed_calls,
+            former_clocks,
+            made,
+        }
+    }
 
     #[test]
     fn a_next_owner_first_tells_of_all_that_is_open() {
@@ -225,21 +256,19 @@ mod tests {
         let call = Span::new(SpanId(1), Instance::named("host", "web", "web"), Kind::Client, "GET /".into(), 5);
         let [left_off, first, second] =
             [10, 20, 30].map(|watermark_ns| Batch { open: vec![call], ..Batch::empty(host, watermark_ns) });
-        let (view, first_number, needs_anchor, batches, survivors, unwanted, sealed_calls, made) = Default::default();
-        let mut announcement = Announcement {
-            host,
-            view,
-            first: first_number,
-            before: Some(BatchEnd::of(&left_off)),
-            is_new: true,
-            needs_anchor,
-            batches,
-            survivors,
-            unwanted,
-            sealed_calls,
-            made,
-        };
-        [first, second].iter().for_each(|batch| announcement.add(batch));
+        let mut announcement = first_of_a_next_owner(&left_off);
+        [first, second].iter().for_each(|batch| announcement.add(batch, 0));
         assert_eq!(Vec::from_iter(announcement.made.into_iter().map(|it| it.0.spans)), [vec![call], Vec::new()]);
+    }
+
+    #[test]
+    fn a_clock_that_was_set_is_told_with_the_progress_that_passes_it() {
+        let [left_off, batches @ ..] = [(0, 7), (1, 7), (2, -3600), (3, -3600)].map(|(number, offset_s)| Batch {
+            anchor: Some(ClockAnchor { offset_ns: offset_s * SECOND_NS, uncertainty_ns: 1 }),
+            ..Batch::empty("host".into(), (9000 + offset_s) * SECOND_NS + number * SECOND_NS / 4)
+        });
+        let mut announcement = first_of_a_next_owner(&left_off);
+        batches.iter().zip([10, 20, 30]).for_each(|(batch, first_ordinal)| announcement.add(batch, first_ordinal));
+        assert_eq!(announcement.former_clocks, [FormerClock { until_ordinal: 20, offset_ns: 7 * SECOND_NS }]);
     }
 }

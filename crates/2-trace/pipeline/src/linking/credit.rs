@@ -13,6 +13,8 @@ use crate::host_states::Stored;
 
 /// How far a host that keeps in step may be ahead of the last.
 pub(crate) const WINDOW_NS: i64 = 2 * SECOND_NS;
+/// The same while some node is short of memory. The assemblers then hold less, and a backlog drains more slowly.
+const SHORT_WINDOW_NS: i64 = SECOND_NS;
 /// Hosts that are further apart have backlogs of their own, and neither waits for the other.
 pub(crate) const REACH_NS: i64 = 60 * SECOND_NS;
 /// What late batches may add to the spans in memory, in seconds of the worker's traffic and at least.
@@ -23,6 +25,9 @@ const SHORT_CREDIT: (f32, u64) = (0.25, 100);
 const TIMELY_CREDIT: (f32, u64) = (10.0, 50_000);
 /// Spans that have not left by then wait for later batches, as those of a long request do.
 const PAUSE_MAX: Duration = Duration::from_millis(700);
+
+/// Of its limit. Past this a node links nothing, and what is under way must fit in the rest.
+const STOP_PERCENT: u64 = 90;
 
 #[derive(Default)]
 pub(crate) struct Credit {
@@ -57,9 +62,11 @@ impl Grant {
     }
 
     pub fn admits(&self, batch @ &Stored { cut_ns, .. }: &Stored) -> bool {
-        let is_in_step = || cut_ns - WINDOW_NS < self.now.slowest_ns && !self.has_front_before(cut_ns - WINDOW_NS);
+        let rear_ns = cut_ns - if self.now.is_short_of_memory { SHORT_WINDOW_NS } else { WINDOW_NS };
+        let is_in_step = || rear_ns < self.now.slowest_ns && !self.has_front_before(rear_ns);
         match cut_ns < self.now.time_ns - FINAL_WITHIN_NS || self.now.is_short_of_memory {
             _ if self.now.gives_way || batch.reach_ns() > self.now.reach_ns_max => false,
+            _ if self.now.memory.is_over_percent(STOP_PERCENT) => false,
             true => self.admits_late && is_in_step(),
             false => !self.is_crowded || is_in_step(),
         }

@@ -100,7 +100,7 @@ impl Cluster {
         Ok(Arc::new(Cluster { world, servers, pager, network_faults: Mutex::default() }))
     }
 
-    pub(super) fn urls(&self) -> Urls {
+    pub fn urls(&self) -> Urls {
         let urls = Vec::from_iter(
             self.servers.iter().filter(|server| !server.config.witness).map(|server| server.config.url.as_str()),
         );

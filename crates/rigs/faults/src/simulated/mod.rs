@@ -67,7 +67,18 @@ impl Scenario {
 
     /// With no fleet and no judge, for a script that is its own agent.
     pub fn run_bare<T: Send>(&self, script: impl AsyncFnOnce(&Cluster) -> Result<T> + Send) -> Result<T> {
-        self.simulate(async |world| script(&*Cluster::found(world, self).await?).await)
+        self.run_with_own_agents(async |cluster, _, _| script(cluster).await)
+    }
+
+    /// The same for a script that starts shippers.
+    pub fn run_with_own_agents<T: Send>(
+        &self,
+        script: impl AsyncFnOnce(&Cluster, &World, Uplink) -> Result<T> + Send,
+    ) -> Result<T> {
+        self.simulate(async |world| {
+            let cluster = Cluster::found(world.clone(), self).await?;
+            script(&cluster, &world, Uplink::new(door::Wire(cluster.clone()))).await
+        })
     }
 
     fn simulate<T: Send>(&self, play: impl AsyncFnOnce(World) -> Result<T> + Send) -> Result<T> {

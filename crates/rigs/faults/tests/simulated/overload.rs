@@ -18,7 +18,7 @@ const ROW: Duration = Duration::from_secs(10);
 /// More than can be waiting for their deadlines, or for requests that are still open.
 const BACKLOG_SPANS_MIN: u64 = 5 * USUAL_SPANS_PER_S;
 
-fn crowded(limits: Limits) -> Scenario {
+pub fn crowded(limits: Limits) -> Scenario {
     let calm = Scenario::calm(1);
     let text = calm.workload.text().replace("users_per_s = 18", "users_per_s = 150").replace("waits = 8", "waits = 1");
     let options = Options { scale: 6.0, seconds: Some(60.0), prompt_agents: true, ..calm.options.clone() };
