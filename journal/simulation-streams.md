@@ -63,3 +63,6 @@ Twelve are those of `scripts/plant-bugs`. The others each take out the guard tha
 
 They were not run with the single stream, so it is not known how many had already stopped failing. A pinned scenario is thus a hard case, and no regression test. Only a scripted test holds a bug.
 Of the twelve, `no-fitting` and `stale-reads` were tried, and drawn seeds caught both.
+
+So eleven of assembly's guards were taken out again, one at a time, under its scenes. Nine fail a scene, and `scripts/plant-bugs` now has those. Two failed none of 129: the wait for a view's repair, and the wait for a side that has ended.
+Of that script's thirteen own bugs, twelve were caught. `trust-the-clocks` passed its test, whose agents are all prompt, so that test has a case with late agents now.
