@@ -340,10 +340,10 @@ impl StatusSnapshot {
         };
         let is_behind = self.lag_ms > USUAL_LAG_MS && reaches_period(None, self.lag_ms);
         let causes = [
-            agents(&[&self.late_by_ms[..], &self.stopped_late_by_ms].concat(), "late by", true),
+            agents(&self.late_by_ms, "late by", true),
             agents(&self.silent_for_ms, "silent for", false),
             rollup.and_then(silences),
-            self.uncaptured(period, 0, USUAL_LAG_MS),
+            self.uncaptured(period, 0, USUAL_LAG_MS).or_else(|| agents(&self.stopped_late_by_ms, "late by", true)),
             self.lost(period, 0).or_else(|| self.cut_off(period)),
             self.undecided(period),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
