@@ -61,6 +61,7 @@ impl Flow {
                 self.send_off(id, links, ratings, window, horizon);
             }
             self.note_coverage(id, links);
+            self.families.note_leaving(id, &self.graph);
             self.end_request(id);
             self.graph.requests[id].has_left = true;
         }
@@ -94,11 +95,10 @@ impl Flow {
         let is_kept = !call.is_anchor
             && !self.pools.had_queue(call.at_ns)
             && self.model.classes[call.class].audit.keeps(is_prompt);
-        call.verdict
-            .owners
-            .into_iter()
-            .find(stays)
-            .filter(|owner| (!is_kept || lacks_claim(owner.0)) && owner.1 > BELIEF_MIN.max(call.verdict.background))
+        let is_taken = |owner: &(RequestId, f32)| {
+            (!is_kept || lacks_claim(owner.0)) && owner.1 > BELIEF_MIN.max(call.verdict.background)
+        };
+        self.families.taker(call, call.verdict.owners.into_iter().find(stays).filter(is_taken), &self.graph)
     }
 
     fn send_off(&self, id: RequestId, links: &[Link], ratings: Ratings, window: &mut Window, horizon: Horizon) {

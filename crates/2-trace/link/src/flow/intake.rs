@@ -211,6 +211,7 @@ impl Flow {
         });
         let clues = Clues { request, thread, ..Clues::default() };
         self.staying.push(request);
+        self.families.note_arrival();
         self.names.note(span.id, arrival, Some(span.id));
         self.add_node(Node { ticket, at_ns, clues, is_anchor: true, ..Node::default() })
     }
@@ -224,6 +225,7 @@ impl Flow {
         node.is_unprobed = self.intake.is_unprobed(span);
         let id = self.add_node(node);
         self.observe_call(id, span);
+        self.families.note_call(id, &self.graph);
         if self.graph.nodes[id].observed.cause.is_none() {
             self.names.note(span.id, id, None);
         }
@@ -242,6 +244,7 @@ impl Flow {
 
     fn add_reply(&mut self, call: NodeId, span: &Span, at_ns: i64) {
         if self.graph.nodes.has(call) {
+            self.families.note_reply(&self.graph.nodes[call], at_ns);
             self.graph.nodes[call].is_read_guessed =
                 self.intake.is_read_unseen(span) || self.queued.taken_ns(self.graph.nodes[call].ticket).is_some();
             self.graph.nodes[call].observed.replied_ns =
@@ -257,6 +260,7 @@ impl Flow {
         if is_abandoned(span) {
             return self.names.note_ended(span, arrival);
         }
+        self.families.note_response(request, &self.graph);
         let (class, ticket) =
             (if span.failed() { FAILED_RESPONSE } else { RESPONSE }, self.graph.requests[request].ticket);
         let clues = Clues { request, thread: span.end_thread, ..Clues::default() };

@@ -197,7 +197,9 @@ impl Flow {
             let by_queue = if self.pools.had_queue(call.at_ns) { self.pools.confidence_max() } else { 1.0 };
             let by_queue = by_queue.min(by_backlog);
             let by_signs = || shared.plus(signs.values(), &weights::LINK_BY_LINK).probability();
-            let confidence = if call.is_anchor { by_audit(call.class) } else { by_signs().min(by_queue) };
+            let by_family = if call.owner().0 == id { 1.0 } else { self.families.confidence_max(call) };
+            let confidence =
+                if call.is_anchor { by_audit(call.class) } else { by_signs().min(by_queue).min(by_family) };
             rater.health.note_link(confidence);
             (least, errors) = (least.min(confidence), errors + 1.0 - confidence);
             if call.is_anchor { confidence } else { stake.limit(confidence) }

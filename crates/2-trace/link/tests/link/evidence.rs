@@ -52,6 +52,40 @@ fn calls_that_share_values_only_with_each_other_go_to_one_request() {
     assert_at_least(outcome.percent(), blurred().link().percent() + 10.0);
 }
 
+/// As on .NET in a crowd: siblings leave at uneven times, and each later call shares its trace id with the first.
+fn traced(with_health_checks: bool) -> Process {
+    let mut process = Process::new(4);
+    process.gap_ms = 1.0;
+    process.serve("GET /fan", 100.0, 0.0..6.0, |handler| {
+        let mut start_ns = handler.now_ns;
+        for _ in 0..20 {
+            start_ns += if handler.chance(0.1) { ms(6.0) } else { ms(0.1) };
+            handler.now_ns = handler.now_ns.max(handler.send_at(start_ns, "items", 200.0).last_ns());
+        }
+    });
+    process.serve("GET /chain", 100.0, 0.0..6.0, |handler| {
+        handler.call("users", 200.0);
+        handler.wait(50.0);
+        handler.call("items", 200.0);
+    });
+    if with_health_checks {
+        process.serve("GET /health", 20.0, 0.0..6.0, |handler| handler.wait(500.0));
+    }
+    let mut firsts = BTreeMap::new();
+    share(&mut process, |call, request, _| Some(*firsts.entry(request).or_insert(call.id)).filter(|it| *it != call.id));
+    process
+}
+
+#[test]
+fn calls_with_one_trace_id_go_whole_to_one_request_and_not_to_one_that_makes_none() {
+    for (with_health_checks, least) in [(false, 99.8), (true, 98.0)] {
+        let process = traced(with_health_checks);
+        let outcome = process.link();
+        assert_at_least(outcome.percent(), least);
+        assert_at_least(outcome.percent_exact_if_sure_from(0.0), 99.0);
+    }
+}
+
 #[test]
 fn a_hot_key_and_a_value_that_turns_false_cost_little() {
     let mut process = Process::new(2);
