@@ -299,6 +299,8 @@ pub struct JavaThreads {
     /// Of the handles to its `java.lang.Thread` and to the one that it runs. They are the same without virtual threads.
     pub carrier: u64,
     pub mounted: u64,
+    /// Otherwise those point to the objects themselves, as up to Java 15.
+    pub has_handles: u64,
     /// In a `java.lang.Thread`.
     pub id: u64,
     pub stack_pointer: u64,

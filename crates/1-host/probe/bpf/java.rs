@@ -60,9 +60,10 @@ impl JavaThread {
     pub unsafe fn current(task: Task, at: &JavaThreads) -> Option<JavaThread> {
         let address: u64 = read_user(task.thread_pointer() + at.own);
         (address != 0).then_some(())?;
-        let [carrier, object] =
-            [read_user::<u64>(read_user(address + at.carrier)), read_user(read_user(address + at.mounted))];
-        Some(JavaThread { address, object, is_virtual: object != carrier })
+        let handle = read_user(address + at.mounted);
+        let object = if at.has_handles == 0 { handle } else { read_user(handle) };
+        let is_virtual = at.mounted != at.carrier && object != read_user::<u64>(read_user(address + at.carrier));
+        Some(JavaThread { address, object, is_virtual })
     }
 }
 

@@ -1,11 +1,11 @@
-# Installs three versions of Java, two of .NET, Puma and Erlang, and builds the services that hand work between threads.
+# Installs five versions of Java, two of .NET, Puma and Erlang, and builds the services that hand work between threads.
 # Source it from the repository's root, after install.sh.
 # shellcheck shell=bash disable=SC2154
 for package in lib{jetty9,tomcat10-embed,jakarta-annotation-api,httpclient,okhttp,netty}-java erlang-{mochiweb,inets}; do
   dpkg -s "$package" &>/dev/null || need "$package" "$package"
 done
 need puma puma
-for package in openjdk={21,25} dotnet={8,10}; do conda_with $package; done
+for package in openjdk={8,11,21,25} dotnet={8,10}; do conda_with $package; done
 
 hand_offs=$RELAYS/hand-offs
 jars=(/usr/share/java/{jetty9-{server,servlet,security,util,util-ajax,http,io},servlet-api,tomcat10-embed-core,jakarta-annotation-api}.jar)
@@ -17,8 +17,9 @@ export CLASSPATH DOTNET_CLI_TELEMETRY_OPTOUT=1 DOTNET_NOLOGO=1 DOTNET_SYSTEM_GLO
 build_hand_offs() (
   mkdir "$hand_offs" && cd "$hand_offs" || exit
   ln -s "$(command -v java)" java17
-  for version in 21 25; do ln -s "$cache/conda-openjdk=$version/bin/java" java$version; done
+  for version in 8 11 21 25; do ln -s "$cache/conda-openjdk=$version/bin/java" java$version; done
   "$cache/conda-openjdk=21/bin/javac" -nowarn -source 17 -target 17 -d . "$services"/{others,hand_offs}/*.java
+  "$cache/conda-openjdk=21/bin/javac" -nowarn --release 8 -d . "$services"/hand_offs/billing/*.java
   erlc "$services/hand_offs/bookings.erl"
   for version in 8 10; do
     mkdir dotnet$version && ln -s "$cache/conda-dotnet=$version/lib/dotnet/dotnet" dotnet$version/dotnet

@@ -47,7 +47,7 @@ for age, node in [("", INSTALLED / "node"), ("-old", Path("node"))]:
 
 # `.ci/checks/hand-offs` installs these.
 HAND_OFFS = INSTALLED / "hand-offs"
-for version in ("17", "21", "25"):
+for version in ("8", "11", "17", "21", "25"):
     java: list[Word] = [HAND_OFFS / f"java{version}", "-XX:ActiveProcessorCount=4", "-XX:-UsePerfData", "-Xmx1g"]
     COMMANDS[f"netty{version}"] = [*java, "Others", "netty"]
     for server, style, client in product(
@@ -59,6 +59,8 @@ for version in ("17", "21", "25"):
     styles = ("cached", "stealing", "virtual", "pooled", "async")
     for server, style in [*product(("tomcat", "jetty", "netty"), styles), ("netty", "promises")]:
         COMMANDS[f"clinic{version}-{server}-{style}"] = [*java, "Clinic", server, style]
+    for server, style in product(("jetty", "netty"), ("waits", "submitted", "stages", "channels")):
+        COMMANDS[f"billing{version}-{server}-{style}"] = [*java, "Billing", server, style]
 COMMANDS["tomcat25-zgc"] = [HAND_OFFS / "java25", "-XX:+UseZGC", *COMMANDS["tomcat25-executor-jdk"][1:]]
 for name, threads, app in [
     ("puma", "512:512", "storefront"),

@@ -1,4 +1,4 @@
-//! HotSpot 17 to 25. It describes its own structures for debuggers, and each class its fields.
+//! HotSpot 8, 11 and 17 to 25. It describes its own structures for debuggers, and each class its fields.
 
 mod classes;
 mod table;
@@ -21,7 +21,6 @@ use crate::abi::{Heap, JavaThreads, Layout, Traits};
 use crate::loader::Uprobe;
 use crate::tls::code::{Needs, cheap_place};
 
-const VERSIONS: std::ops::RangeInclusive<u64> = 17..=25;
 /// They move objects only while all threads stand still, and count each time. ZGC and Shenandoah do neither.
 const COLLECTORS: [&str; 3] = ["UseG1GC", "UseParallelGC", "UseSerialGC"];
 /// glibc keeps a thread's first keys within so many words of its start.
@@ -29,7 +28,8 @@ const KEY_WORDS_MAX: u64 = 200;
 /// A collection may move a thread's object while it is read.
 const THREADS_TRIED: u64 = 8;
 /// `ThreadLocalAllocBuffer::fill`, and the pointers to the `freeze` that suits the collector.
-const REFILL: &str = "_ZN22ThreadLocalAllocBuffer4fillEPP12HeapWordImplS2_m";
+const REFILL: [&str; 2] =
+    ["_ZN22ThreadLocalAllocBuffer4fillEPP12HeapWordImplS2_m", "_ZN22ThreadLocalAllocBuffer4fillEP8HeapWordS1_m"];
 const YIELD_POINTER: &str = "_ZL12freeze_entry";
 const PREEMPT_POINTER: &str = "_ZL20freeze_preempt_entry";
 const NEXT_ID: &str = "_ZL14next_thread_id";
@@ -40,12 +40,10 @@ pub(super) fn inspect(process: &Process, traits: Traits) -> Option<Result<Plan, 
 }
 
 fn plan(process: &Process, image: &Image, traits: Traits) -> Result<Plan, Error> {
-    let unknown = || Error::Lacks("HotSpot 17 to 25 with glibc");
+    let unknown = || Error::Lacks("HotSpot 8, 11 or 17 to 25 with glibc");
     let elf = image.elf().ok_or_else(unknown)?;
     let vm = Vm::read(Memory::of(process)?, |name| image.mapped(&elf, symbol(&elf, name)?));
-    let is_known =
-        |vm: &Vm| vm.global("Abstract_VM_Version::_vm_major_version", 4).is_some_and(|it| VERSIONS.contains(&it));
-    let vm = vm.filter(is_known).ok_or_else(unknown)?;
+    let vm = vm.filter(|vm| matches!(vm.version(), Some(8 | 11 | 17..=25))).ok_or_else(unknown)?;
     if !COLLECTORS.iter().any(|name| vm.is_on(name)) {
         return Err(Error::Lacks("the G1, Parallel or Serial collector"));
     }
@@ -86,18 +84,19 @@ fn layout(vm: &Vm) -> Option<Heap> {
 /// By the example of one thread.
 fn threads(classes: &Classes, heap: &Heap, index: u64) -> Option<JavaThreads> {
     let (vm, memory) = (&classes.vm, &classes.vm.memory);
-    let list = vm.field(vm.global("ThreadsSMRSupport::_java_thread_list", 8)?, "ThreadsList::_threads", 8)?;
-    let thread = memory.word(list, 8 * index)?;
+    let (thread, has_handles) = (vm.thread(index)?, vm.version()? >= 17);
     let os_thread = vm.offset("JavaThread::_osthread").or(vm.offset("Thread::_osthread"))?;
     let native = [os_thread, vm.offset("OSThread::_pthread_id")?];
     let descriptor = memory.word(memory.word(thread, native[0])?, native[1])?;
     let carrier = vm.offset("JavaThread::_threadObj")?;
-    let header = memory.word(memory.word(memory.word(thread, carrier)?, 0)?, heap.class_at)?;
+    let handle = memory.word(thread, carrier)?;
+    let header = memory.word(if has_handles { memory.word(handle, 0)? } else { handle }, heap.class_at)?;
     let inner = |outer, inner| vm.offset(outer)?.checked_add(vm.offset(inner)?);
     let buffer = |field| inner("Thread::_tlab", field);
     Some(JavaThreads {
         own: (1..KEY_WORDS_MAX).map(|word| 8 * word).find(|at| memory.word(descriptor, *at) == Some(thread))?,
         carrier,
+        has_handles: has_handles.into(),
         native,
         next_id: 0,
         follows_allocations: 0,
@@ -124,7 +123,7 @@ fn uprobes(image: &Image, vm: &Vm) -> Option<(Vec<Uprobe>, u64)> {
         let functions = elf.symbols().filter(|symbol| symbol.kind() == object::SymbolKind::Text);
         functions.map(|symbol| symbol.address()).find(|entry| target.is_some() && image.mapped(&elf, *entry) == target)
     };
-    let (mut entries, mut next_id) = (vec![("java_refill", local(REFILL)?)], 0);
+    let (mut entries, mut next_id) = (vec![("java_refill", REFILL.into_iter().find_map(local)?)], 0);
     if vm.offset("JavaThread::_vthread").is_some() {
         entries.push(("java_yield", function(local(YIELD_POINTER)?)?));
         entries.extend(local(PREEMPT_POINTER).and_then(function).map(|entry| ("java_yield", entry)));

@@ -29,12 +29,14 @@ impl Vm {
             sizes.insert(memory.text(name, 0)?, size);
         }
         let mut vm = Vm { memory, places, sizes, flags: HashMap::new() };
-        let (first, size) = (vm.global("JVMFlag::flags", 8)?, vm.size("JVMFlag")?);
+        let owner = ["JVMFlag", "Flag"].into_iter().find(|name| vm.size(name).is_some())?;
+        let [first, count, name, value] = ["flags", "numFlags", "_name", "_addr"].map(|it| format!("{owner}::{it}"));
+        let (first, size) = (vm.global(&first, 8)?, vm.size(owner)?);
         let flag = |index: u64| {
             let flag = first.checked_add(index.checked_mul(size)?)?;
-            Some((vm.memory.text(vm.field(flag, "JVMFlag::_name", 8)?, 0)?, vm.field(flag, "JVMFlag::_addr", 8)?))
+            Some((vm.memory.text(vm.field(flag, &name, 8)?, 0)?, vm.field(flag, &value, 8)?))
         };
-        vm.flags = (0..vm.global("JVMFlag::numFlags", 8)?.min(ROWS_MAX)).filter_map(flag).collect();
+        vm.flags = (0..vm.global(&count, 8)?.min(ROWS_MAX)).filter_map(flag).collect();
         Some(vm)
     }
 
@@ -54,15 +56,32 @@ impl Vm {
         self.field(0, name, len)
     }
 
+    /// Java's. Up to 8 HotSpot had numbers of its own, and another name for its flags.
+    pub fn version(&self) -> Option<u64> {
+        let major = self.global("Abstract_VM_Version::_vm_major_version", 4)?;
+        if self.size("Flag").is_some() && major == 25 { Some(8) } else { self.size("JVMFlag").and(Some(major)) }
+    }
+
+    /// The address of a `JavaThread`. They were in a linked list before they were in an array.
+    pub fn thread(&self, index: u64) -> Option<u64> {
+        match self.global("ThreadsSMRSupport::_java_thread_list", 8) {
+            Some(list) => self.memory.word(self.field(list, "ThreadsList::_threads", 8)?, 8 * index),
+            None => (0..index)
+                .try_fold(self.global("Threads::_thread_list", 8)?, |it, _| self.field(it, "JavaThread::_next", 8)),
+        }
+    }
+
     pub fn is_on(&self, flag: &str) -> bool {
         self.flags.get(flag).and_then(|value| self.memory.number(*value, 0, 1)) == Some(1)
     }
 
-    /// The base and the shift of a kind of compressed pointer. Later versions have them outside their `holder`.
+    /// The base and the shift of a kind of compressed pointer. Later versions have them outside their `holder`, and
+    /// early ones have that in `Universe`.
     pub fn encoding(&self, owner: &str, holder: &str) -> Option<[u64; 2]> {
         let part = |name, len| {
             let direct = || self.global(&format!("{owner}::{name}"), len);
-            self.global(&format!("{owner}::{holder}.{name}"), len).or_else(direct)
+            let held = |owner| self.global(&format!("{owner}::{holder}.{name}"), len);
+            held(owner).or_else(direct).or_else(|| held("Universe"))
         };
         Some([part("_base", 8)?, part("_shift", 4).filter(|shift| *shift < 32)?])
     }
