@@ -380,6 +380,14 @@ pub struct Class {
     pub fields: [u32; 8],
 }
 
+impl Class {
+    /// Of a heap's serial number and a class. One word is hashed faster than two.
+    #[inline(always)]
+    pub fn key([serial, class]: [u64; 2]) -> u64 {
+        serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ class
+    }
+}
+
 /// A walk has met this class, and the loader is to describe it.
 #[derive(Clone, Copy)]
 #[repr(C)]

@@ -12,8 +12,8 @@ use crate::runtimes::objects::Describe;
 /// In one call, so that a process whose stacks are full of stale words holds up no other work.
 const ANSWERS_MAX: usize = 256;
 
-/// By a heap's serial number and a class.
-type Answers = HashMap<MapData, [u64; 2], Class>;
+/// By [`Class::key`].
+type Answers = HashMap<MapData, u64, Class>;
 
 pub struct Classes {
     maps: Mutex<(RingBuf<MapData>, Answers)>,
@@ -59,7 +59,7 @@ impl Classes {
         for Question { key: key @ [serial, class], asked_s } in asked.iter().copied() {
             let Some((_, describer)) = self.heaps.lock().describers.get(&serial).cloned() else { continue };
             let class = describer.describe(class).unwrap_or_default();
-            drop(answers.insert(key, Class { asked_s: asked_s as u32, ..class }, 0));
+            drop(answers.insert(Class::key(key), Class { asked_s: asked_s as u32, ..class }, 0));
         }
         !asked.is_empty()
     }

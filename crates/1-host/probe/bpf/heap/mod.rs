@@ -19,8 +19,8 @@ use crate::{machine, map, program, tcp, transfers};
 
 map!(HEAPS: HASH<u32, Heap>, 1024);
 map!(
-    /// By the heap's serial number and the class.
-    CLASSES: LRU_HASH<[u64; 2], Class>, 16_384
+    /// By [`Class::key`].
+    CLASSES: LRU_HASH<u64, Class>, 16_384
 );
 map!(QUESTIONS: RING<(), ()>, 64 << 10);
 map!(SEARCHES: PER_CPU_ARRAY<Slot, Search>, 2);
@@ -78,7 +78,7 @@ struct Search {
     count: u64,
     /// Changes with each list, so that `seen` need not be cleared.
     salt: u64,
-    /// The places on the stack that are to be tried, or those of the references that are to be followed.
+    /// The places on the stack that are to be tried, or the objects that are to be visited.
     list: [u64; LIST_MAX as usize],
     seen: [u64; SEEN_MAX as usize],
 }
@@ -122,10 +122,15 @@ impl Search {
 
     #[inline(always)]
     unsafe fn class_of(&self, object: u64) -> Option<&'static Class> {
-        let heap = &self.heap;
-        heap.holds(object).then_some(())?;
-        let key = [heap.serial, read_user::<u64>(object + heap.class_at) >> (heap.class_shift & 63) & heap.class_mask];
-        let class = CLASSES.get_or_insert(key, core::mem::zeroed())?;
+        self.heap.holds(object).then_some(())?;
+        self.class_by(read_user(object + self.heap.class_at))
+    }
+
+    /// By the word of an object's header that names it.
+    #[inline(always)]
+    unsafe fn class_by(&self, word: u64) -> Option<&'static Class> {
+        let key = [self.heap.serial, word >> (self.heap.class_shift & 63) & self.heap.class_mask];
+        let class = CLASSES.get_or_insert(Class::key(key), core::mem::zeroed())?;
         if self.now_s.wrapping_sub(class.asked_s) >= DESCRIPTION_S {
             let question = Question { key, asked_s: self.now_s.into() };
             if ringbuf_output(QUESTIONS.address(), &raw const question as u64, size_of::<Question>() as u64, 1) == 0 {
@@ -175,7 +180,8 @@ unsafe fn see_message<const T: bool, const IS_WRITE: bool>(task: Task, sock: u64
         let served = if IS_WRITE { Occasion::Response } else { Occasion::Request };
         java::sample(task, heap, if is_served { served } else { Occasion::Call }, search(slot)?.new_event());
     }
-    let collections = read_user(heap.java.collections);
+    // A read that faults takes a microsecond.
+    let collections = if heap.java.own == 0 { 0 } else { read_user(heap.java.collections) };
     let descriptor = task.registers().register::<u64>(machine::CALL_ARGUMENTS[0]) as u32;
     let now = Call { root: 0, socket, descriptor, collections, process: heap.serial as u32 };
     let call = if IS_WRITE { (!is_served).then_some(now)? } else { retries::take(now)? };
@@ -185,7 +191,12 @@ unsafe fn see_message<const T: bool, const IS_WRITE: bool>(task: Task, sock: u64
     // So a class that was never asked for is due also just after a boot.
     (first.descriptor, first.now_s) = (call.descriptor, (ktime_get_boot_ns() / 1_000_000_000) as u32 + DESCRIPTION_S);
     let root = match call.root {
-        0 => roots::find(roots::own_stack(task, &heap.java)?, &mut heap.places, slot),
+        0 => roots::find(
+            roots::own_stack(task, &heap.java)?,
+            &mut heap.places,
+            &mut task.known_thread()?.places[0],
+            slot,
+        ),
         known => Some(known),
     };
     let Some(root) = root else {
@@ -196,13 +207,14 @@ unsafe fn see_message<const T: bool, const IS_WRITE: bool>(task: Task, sock: u64
     // A pool's thread that waits for the call, or is about to, does so for the task that it runs.
     if !findings.has_ended()
         && let Some(bottom) = java::helpers_stack(task, &heap.java, findings.helper, findings.made_for_call, root)
-        && let Some(outer) = roots::find([0, bottom], &mut heap.places, slot)
+        && let Some(outer) = roots::find([0, bottom], &mut heap.places, &mut task.known_thread()?.places[1], slot)
     {
         findings = *walk::from(outer, slot)?;
     }
     // A stale word may point to a task that another thread runs by now. This one's own context tells.
     if findings.connection != 0
-        && let Some(thread) = roots::find([0, task.thread_pointer()], &mut heap.places, slot)
+        && let Some(thread) =
+            roots::find([0, task.thread_pointer()], &mut heap.places, &mut task.known_thread()?.places[1], slot)
     {
         let own = walk::from(thread, slot)?.connection;
         (own == 0 || own == findings.connection).then_some(())?;

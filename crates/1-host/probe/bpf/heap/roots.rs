@@ -4,7 +4,7 @@
 //! Compiled frames have fixed sizes, so a root is nearly always where one has been before, and a scan is the exception.
 
 use super::{LIST_MAX, Search, Slot, repeat, search};
-use crate::abi::{Class, JavaThreads, Places, kind, root};
+use crate::abi::{Class, Guard, JavaThreads, Places, kind, root};
 use crate::java::JavaThread;
 use crate::kernel::{masked, read_user};
 use crate::watch::Task;
@@ -49,14 +49,17 @@ pub(super) unsafe fn own_stack(task: Task, java: &JavaThreads) -> Option<[u64; 2
     Some([read_user(thread.address + java.stack_pointer), if thread.is_virtual { 0 } else { task.thread_pointer() }])
 }
 
+/// `latest` is tried first. A JVM shifts each thread's stack by one of eight amounts, so a thread keeps its own.
 #[inline(always)]
-pub(super) unsafe fn find([top, bottom]: [u64; 2], places: &mut Places, slot: Slot) -> Option<u64> {
+pub(super) unsafe fn find([top, bottom]: [u64; 2], places: &mut Places, latest: &mut u32, slot: Slot) -> Option<u64> {
     let first = search(slot)?;
     let chunks = if first.heap.java.own == 0 { DOTNET_CHUNKS } else { JAVA_CHUNKS };
     (first.stack.top, first.stack.bottom) = (top, bottom);
-    first.list.iter_mut().zip(&places.known).for_each(|(item, place)| *item = (*place).into());
-    first.count = places.next.into();
-    if let Some(search) = pick(slot, places.known.len() as u32) {
+    first.list[0] = (*latest).into();
+    first.list[1..].iter_mut().zip(&places.known).for_each(|(item, place)| *item = (*place).into());
+    first.count = u64::from(places.next) + 1;
+    if let Some(search) = pick(slot, places.known.len() as u32 + 1) {
+        *latest = *search.item(search.stack.tried.wrapping_sub(1)) as u32;
         return Some(search.stack.root);
     }
     places.misses = places.misses.wrapping_add(1);
@@ -70,7 +73,8 @@ pub(super) unsafe fn find([top, bottom]: [u64; 2], places: &mut Places, slot: Sl
     repeat(heap_scan, slot, chunks);
     let search = pick(slot, LIST_MAX as u32)?;
     let index = masked(places.next.into(), places.known.len() as u64 - 1);
-    *places.known.get_unchecked_mut(index as usize) = *search.item(search.stack.tried.wrapping_sub(1)) as u32;
+    *latest = *search.item(search.stack.tried.wrapping_sub(1)) as u32;
+    *places.known.get_unchecked_mut(index as usize) = *latest;
     (places.next, places.misses) = (places.next.wrapping_add(1), 0);
     Some(search.stack.root)
 }
@@ -150,8 +154,12 @@ turn! {
 
 #[inline(always)]
 unsafe fn is_running(search: &Search, task: u64, class: &Class) -> bool {
-    class.guards.iter().all(|guard| read_user::<u32>(task + u64::from(guard.at)) & guard.mask == guard.value)
-        && (class.needs_waiter == 0 || search.heap.reference(task, class.fields[0]) != search.heap.widen(0))
+    for Guard { at, mask, value } in class.guards {
+        if mask != 0 && read_user::<u32>(task + u64::from(at)) & mask != value {
+            return false;
+        }
+    }
+    class.needs_waiter == 0 || search.heap.reference(task, class.fields[0]) != search.heap.widen(0)
 }
 
 #[inline(always)]

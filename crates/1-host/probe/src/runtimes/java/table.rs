@@ -16,11 +16,12 @@ pub(super) const CLASSES: &[(&str, Entry)] = &[
     ("sun/nio/ch/SocketChannelImpl", end(kind::SOCKET, "fdVal")),
 
     // Waiters are stacked, so `next` comes first: the earliest is the likeliest to have begun the work.
+    // A function comes last, since only the last stage's is likely to hold the request.
     ("java/util/concurrent/FutureTask", step("waiters callable").task("state")),
     ("java/util/concurrent/Executors$RunnableAdapter", step("task")),
     ("java/util/concurrent/FutureTask$WaitNode", step("next thread")),
     ("java/util/concurrent/CompletableFuture", step("stack").task("result")),
-    ("java/util/concurrent/CompletableFuture$Completion", step("next thread fn dep base")),
+    ("java/util/concurrent/CompletableFuture$Completion", step("next thread dep base fn")),
     // Other tasks of a `ForkJoinPool` only wrap something that has the waiters.
     ("java/util/concurrent/ForkJoinTask$AdaptedCallable", step("aux callable").task("status")),
     ("java/util/concurrent/ForkJoinTask$AdaptedInterruptibleCallable", step("aux callable").task("status")),
