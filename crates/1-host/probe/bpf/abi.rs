@@ -287,7 +287,8 @@ pub struct Heap {
     pub items_at: u64,
     /// All zero for another runtime.
     pub java: JavaThreads,
-    pub places: Places,
+    /// Of a call's root, and of a second walk's. A thread that waits holds futures where one that calls has its task.
+    pub places: [Places; 2],
 }
 
 /// Offsets in a `JavaThread`, unless they say otherwise.
@@ -325,6 +326,8 @@ pub struct Places {
     pub next: u32,
     /// The scans that have found none since the last that did, counting those that were left out.
     pub misses: u32,
+    /// The same since a root was last found in any way.
+    pub misses_in_a_row: u64,
 }
 
 /// What an object is to a walk.

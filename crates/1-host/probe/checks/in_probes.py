@@ -15,8 +15,13 @@ from relays import Lab, served
 
 WARM_UP_S, SECONDS, USERS, PERIOD_US = 12, 8, 500, 1000
 SHAPES = ["chain", "loop", "fan", "wait"]
-# The kernel's functions that call the programs of tracepoints, and those that handle a uprobe's trap.
-PARTS = {"at tracepoints": r"bpf_trace_run|__bpf_trace_", "at uprobes": r"uprobe|exc_int3|exc_debug"}
+# The kernel's functions that call the programs of tracepoints, and those that handle a uprobe's trap. The programs that
+# walk heaps are among the first, and their loader names them `f`.
+PARTS = {
+    "at tracepoints": r"bpf_trace_run|__bpf_trace_",
+    "of those in walks": r"bpf_prog_[0-9a-f]+_f\b",
+    "at uprobes": r"uprobe|exc_int3|exc_debug",
+}
 
 
 def main() -> None:
@@ -30,7 +35,7 @@ def main() -> None:
     time.sleep(WARM_UP_S)
     recording = ("-e", "cpu-clock", "-c", 1000 * PERIOD_US, "-g", "--kernel-callchains", "-p", relay.child.pid)
     # A descriptor and a buffer for each thread on each core would be too many.
-    options = ("--quiet", "--per-thread", "--mmap-pages=32", "--no-buildid", "--no-bpf-event")
+    options = ("--quiet", "--per-thread", "--mmap-pages=32", "--no-buildid")
     # The window opens once `perf` has found every thread.
     counting = f"wc -l <{relay.log}; sleep {SECONDS}; wc -l <{relay.log}"
     counts = run("perf", "record", *options, *recording, "-o", samples, "--", "sh", "-c", counting).split()

@@ -27,6 +27,8 @@ map!(SEARCHES: PER_CPU_ARRAY<Slot, Search>, 2);
 
 /// A class may be unloaded, and another take its place.
 const DESCRIPTION_S: u32 = 60;
+/// In the first word of what HotSpot's collectors leave behind of an object.
+const MOVED: u64 = 3;
 const LIST_MAX: u64 = 512;
 const SEEN_MAX: u64 = 512;
 
@@ -92,13 +94,7 @@ impl Search {
 
     #[inline(always)]
     fn begin_list(&mut self) {
-        self.count = 0;
-        self.forget_met();
-    }
-
-    #[inline(always)]
-    fn forget_met(&mut self) {
-        self.salt = self.salt.wrapping_add(SCATTER);
+        (self.count, self.salt) = (0, self.salt.wrapping_add(SCATTER));
     }
 
     #[inline(always)]
@@ -120,10 +116,13 @@ impl Search {
         core::mem::replace(self.seen.get_unchecked_mut(index as usize), object ^ self.salt) != object ^ self.salt
     }
 
+    /// A stale word may point to the copy that a collection has left behind, whose task seems to run for ever.
     #[inline(always)]
     unsafe fn class_of(&self, object: u64) -> Option<&'static Class> {
         self.heap.holds(object).then_some(())?;
-        self.class_by(read_user(object + self.heap.class_at))
+        let [mark, second]: [u64; 2] = read_user(object);
+        (self.heap.java.own == 0 || mark & MOVED != MOVED).then_some(())?;
+        self.class_by(if self.heap.class_at == 0 { mark } else { second })
     }
 
     /// By the word of an object's header that names it.
@@ -193,7 +192,7 @@ unsafe fn see_message<const T: bool, const IS_WRITE: bool>(task: Task, sock: u64
     let root = match call.root {
         0 => roots::find(
             roots::own_stack(task, &heap.java)?,
-            &mut heap.places,
+            &mut heap.places[0],
             &mut task.known_thread()?.places[0],
             slot,
         ),
@@ -207,14 +206,18 @@ unsafe fn see_message<const T: bool, const IS_WRITE: bool>(task: Task, sock: u64
     // A pool's thread that waits for the call, or is about to, does so for the task that it runs.
     if !findings.has_ended()
         && let Some(bottom) = java::helpers_stack(task, &heap.java, findings.helper, findings.made_for_call, root)
-        && let Some(outer) = roots::find([0, bottom], &mut heap.places, &mut task.known_thread()?.places[1], slot)
+        && let Some(outer) = roots::find([0, bottom], &mut heap.places[1], &mut task.known_thread()?.places[1], slot)
     {
-        findings = *walk::from(outer, slot)?;
+        let helper = core::mem::replace(&mut findings, *walk::from(outer, slot)?).helper;
+        // That was the future for which it waits, and not the task that it runs.
+        if helper != 0 && findings.helper == helper && !findings.has_ended() {
+            roots::forget(&mut heap.places[1], &mut task.known_thread()?.places[1]);
+        }
     }
     // A stale word may point to a task that another thread runs by now. This one's own context tells.
     if findings.connection != 0
         && let Some(thread) =
-            roots::find([0, task.thread_pointer()], &mut heap.places, &mut task.known_thread()?.places[1], slot)
+            roots::find([0, task.thread_pointer()], &mut heap.places[1], &mut task.known_thread()?.places[1], slot)
     {
         let own = walk::from(thread, slot)?.connection;
         (own == 0 || own == findings.connection).then_some(())?;

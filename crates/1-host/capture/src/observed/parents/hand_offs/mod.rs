@@ -37,21 +37,21 @@ struct Serving {
 struct Call {
     message: Message,
     state: State,
+    writer: u32,
     /// Of its task, as that was last seen.
     place: Place,
     reply: Option<Message>,
 }
 
 impl Call {
-    fn new(message: &Message, state: State) -> Self {
-        Call { message: *message, state, place: Place::default(), reply: None }
+    fn new(message: &Message, event: &Event, state: State) -> Self {
+        Call { message: *message, state, writer: event.thread, place: Place::default(), reply: None }
     }
 }
 
 #[derive(Clone, Copy)]
 enum State {
-    /// With the thread that wrote it.
-    Written(u32),
+    Written,
     Traced {
         task: Sighting,
         thread: u32,
@@ -135,8 +135,8 @@ impl HandOffs {
         }
         let is_out = |it: &Call| !it.message.is_attempt && !matches!(it.state, State::Overtaken);
         let has_others = call.stream != 0 || last.is_some_and(is_out);
-        let state = if has_others { State::Crowded } else { State::Written(event.thread) };
-        self.calls.insert(event.socket, Call::new(call, state));
+        let state = if has_others { State::Crowded } else { State::Written };
+        self.calls.insert(event.socket, Call::new(call, event, state));
         self.unnamed.extend((event.thread & VIRTUAL != 0).then_some(event.socket));
     }
 
@@ -144,7 +144,7 @@ impl HandOffs {
         let of_socket = self.requests.get(event.parent as u32).copied().flatten();
         let (task, thread) = (Sighting::of(event), event.clue().thread);
         let call = self.calls.get_mut(event.socket)?;
-        matches!(call.state, State::Written(_) | State::Traced { .. }).then_some(())?;
+        matches!(call.state, State::Written | State::Traced { .. }).then_some(())?;
         (call.state, call.place) = (State::Traced { task, thread, of_socket }, task.place);
         let message = call.message;
         if self.name(event.socket, ledger).is_none() {
@@ -156,17 +156,18 @@ impl HandOffs {
 
     /// Where requests share a future, its maker and its waiter differ. So do they where a stretch has the wrong thread.
     fn name(&mut self, socket: u32, ledger: &mut Ledger) -> Option<()> {
-        let &Call { message, state, place, .. } = self.calls.get(socket)?;
+        let &Call { message, state, writer, place, .. } = self.calls.get(socket)?;
         let (maker, waiter) = match state {
-            State::Written(thread) if thread & VIRTUAL != 0 => (None, self.work_of(thread)),
+            State::Written if writer & VIRTUAL != 0 => (None, self.work_of(writer)),
             State::Traced { task, thread, of_socket } => {
                 let waiter = of_socket.or(self.work_of(thread));
                 (self.births.maker(task, waiter), waiter)
             }
             _ => return None,
         };
-        let differ = maker.zip(waiter).is_some_and(|(maker, waiter)| maker.first != waiter.first);
         let work = waiter.or(maker)?;
+        // A request's own thread may hold a future that others wait for, as it fills a cache.
+        let differ = [maker, self.work_of(writer)].into_iter().flatten().any(|other| other.first != work.first);
         self.claim(&message, work, if differ { UNPROVEN } else { 0.0 }, ledger);
         self.calls.get_mut(socket)?.state = State::Named(work);
         self.siblings.see(place, &message, Some(work).filter(|_| !differ));
@@ -198,7 +199,7 @@ impl HandOffs {
     }
 
     fn reply(&mut self, event: &Event, reply: &Message, ledger: &mut Ledger) -> Option<()> {
-        let call = self.calls.get_or_insert_with(event.socket, || Call::new(reply, State::Overtaken));
+        let call = self.calls.get_or_insert_with(event.socket, || Call::new(reply, event, State::Overtaken));
         if matches!(call.state, State::Overtaken) {
             call.message = *reply;
             return None;

@@ -133,6 +133,13 @@ fn a_future_that_another_request_has_made_is_in_doubt_and_ends_the_trust_in_make
 }
 
 #[test]
+fn a_call_that_one_requests_thread_writes_and_another_request_waits_for_is_in_doubt() {
+    let mut service = Service::default();
+    service.read(1, 10).read(2, 20).write(1, 21).walk(21, by(2, 0), 0);
+    assert_eq!(Vec::from_iter(service.links), [(21, (20, false))]);
+}
+
+#[test]
 fn a_virtual_thread_calls_for_its_maker_even_before_that_is_known() {
     let (mut service, [parent, child]) = (Service::default(), [7 | VIRTUAL, 8 | VIRTUAL]);
     let start = Event { action: Action::Start, thread: parent, ..Event::default() };
