@@ -33,7 +33,8 @@ pub(super) struct Entry {
     /// In the order in which they are followed. A version may lack some.
     fields: &'static str,
     own: Option<&'static str>,
-    unset: Option<&'static str>,
+    /// A field, and its bits.
+    unset: Option<(&'static str, u32)>,
     connection: Option<&'static str>,
     is_made_for_call: bool,
     is_thread: bool,
@@ -64,7 +65,12 @@ impl Entry {
 
     /// It is a root while this field is zero.
     pub const fn task(self, unset: &'static str) -> Entry {
-        Entry { unset: Some(unset), ..self.made_for_call() }
+        self.task_without(unset, u32::MAX)
+    }
+
+    /// The same while the field lacks these bits.
+    pub const fn task_without(self, field: &'static str, bits: u32) -> Entry {
+        Entry { unset: Some((field, bits)), ..self.made_for_call() }
     }
 
     pub const fn thread(self) -> Entry {
@@ -89,8 +95,8 @@ impl Entry {
         if let Some(own) = self.own {
             (class.root, class.own) = (root::CHANNEL, offset_of(own)?);
         }
-        if let Some(unset) = self.unset {
-            (class.root, class.guards[0]) = (root::TASK, Guard { at: offset_of(unset)?, mask: u32::MAX, value: 0 });
+        if let Some((unset, mask)) = self.unset {
+            (class.root, class.guards[0]) = (root::TASK, Guard { at: offset_of(unset)?, mask, value: 0 });
         }
         (self.kind == kind::STEP || usize::from(class.count) == self.fields.split_whitespace().count()).then_some(class)
     }

@@ -8,6 +8,9 @@ use crate::runtimes::objects::{Entry, end, step};
 pub(super) const LIBRARIES: [&str; 8] =
     ["java/", "javax/", "jdk/", "sun/", "com/sun/", "io/netty/", "org/apache/", "org/eclipse/"];
 
+/// Of a `ForkJoinTask`'s status.
+const DONE: u32 = 1 << 31;
+
 /// A subclass has the entry of its nearest ancestor.
 #[rustfmt::skip]
 pub(super) const CLASSES: &[(&str, Entry)] = &[
@@ -23,13 +26,13 @@ pub(super) const CLASSES: &[(&str, Entry)] = &[
     ("java/util/concurrent/CompletableFuture", step("stack").task("result")),
     ("java/util/concurrent/CompletableFuture$Completion", step("next thread dep base fn")),
     // Other tasks of a `ForkJoinPool` only wrap something that has the waiters.
-    ("java/util/concurrent/ForkJoinTask$AdaptedCallable", step("aux callable").task("status")),
-    ("java/util/concurrent/ForkJoinTask$AdaptedInterruptibleCallable", step("aux callable").task("status")),
-    ("java/util/concurrent/ForkJoinTask$AdaptedRunnable", step("aux runnable").task("status")),
-    ("java/util/concurrent/ForkJoinTask$AdaptedRunnableAction", step("aux runnable").task("status")),
-    ("java/util/concurrent/ForkJoinTask$AdaptedInterruptibleRunnable", step("aux runnable").task("status")),
-    ("java/util/concurrent/RecursiveAction", step("aux").task("status")),
-    ("java/util/concurrent/RecursiveTask", step("aux").task("status")),
+    ("java/util/concurrent/ForkJoinTask$AdaptedCallable", step("aux callable").task_without("status", DONE)),
+    ("java/util/concurrent/ForkJoinTask$AdaptedInterruptibleCallable", step("aux callable").task_without("status", DONE)),
+    ("java/util/concurrent/ForkJoinTask$AdaptedRunnable", step("aux runnable").task_without("status", DONE)),
+    ("java/util/concurrent/ForkJoinTask$AdaptedRunnableAction", step("aux runnable").task_without("status", DONE)),
+    ("java/util/concurrent/ForkJoinTask$AdaptedInterruptibleRunnable", step("aux runnable").task_without("status", DONE)),
+    ("java/util/concurrent/RecursiveAction", step("aux").task_without("status", DONE)),
+    ("java/util/concurrent/RecursiveTask", step("aux").task_without("status", DONE)),
     ("java/util/concurrent/ForkJoinTask$Aux", step("next thread")),
     ("java/util/concurrent/atomic/AtomicReference", step("value")),
     ("java/util/concurrent/atomic/AtomicReferenceArray", step("array")),

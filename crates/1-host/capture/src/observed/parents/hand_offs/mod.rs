@@ -8,15 +8,17 @@
 mod births;
 mod containment;
 mod siblings;
+mod stale;
 #[cfg(test)]
 mod tests;
 
-use reqpath_probe::{Action, Event, VIRTUAL};
+use reqpath_probe::{Action, Event, Runtime, VIRTUAL};
 use reqpath_records::{Name, Rule};
 
 use self::births::{Births, Place, Sighting, Tenure};
 use self::containment::Containment;
 use self::siblings::{Answered, Siblings, WAIT_NS_MAX};
+use self::stale::StaleRoots;
 use super::counts::UNPROVEN;
 use super::ledger::{Ledger, Work};
 use super::proof::{Credit, Proof};
@@ -79,6 +81,7 @@ pub(super) struct HandOffs {
     unnamed: Vec<u32>,
     births: Births,
     siblings: Siblings,
+    stale_roots: StaleRoots,
     undecided_since_ns: Option<i64>,
     containment: Containment,
 }
@@ -168,7 +171,7 @@ impl HandOffs {
         let work = waiter.or(maker)?;
         // A request's own thread may hold a future that others wait for, as it fills a cache.
         let differ = [maker, self.work_of(writer)].into_iter().flatten().any(|other| other.first != work.first);
-        self.claim(&message, work, if differ { UNPROVEN } else { 0.0 }, ledger);
+        self.claim(&message, work, if differ { UNPROVEN } else { self.stale_roots.doubt() }, ledger);
         self.calls.get_mut(socket)?.state = State::Named(work);
         self.siblings.see(place, &message, Some(work).filter(|_| !differ));
         Some(())
@@ -206,6 +209,10 @@ impl HandOffs {
         }
         (call.message.id == reply.id).then_some(())?;
         call.reply = Some(*reply);
+        // On .NET the thread's context refutes a stale root, and a virtual thread needs none.
+        if event.runtime == Runtime::Java && call.writer & VIRTUAL == 0 && !matches!(call.state, State::Crowded) {
+            self.stale_roots.note_call(call.writer, !matches!(call.state, State::Written));
+        }
         // The probes walk again as its reply is read, and report that next.
         (!matches!(call.state, State::Traced { .. })).then_some(())?;
         self.settle(event.socket, ledger)

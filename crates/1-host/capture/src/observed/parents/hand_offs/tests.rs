@@ -140,6 +140,18 @@ fn a_call_that_one_requests_thread_writes_and_another_request_waits_for_is_in_do
 }
 
 #[test]
+fn roots_are_in_doubt_while_many_calls_of_the_same_threads_have_none() {
+    for (writer, is_sure) in [(WORKER, false), (WORKER + 1, true)] {
+        let mut service = Service::default();
+        for id in (10..=2000).step_by(10) {
+            service.read(1, id).call(id + 1, by(1, 0), 0).read(WORKER, id + 1);
+            service.write(writer, id + 2).read(writer, id + 2).write(1, id);
+        }
+        assert_eq!(service.links.get(&2001), Some(&(2000, is_sure)));
+    }
+}
+
+#[test]
 fn a_virtual_thread_calls_for_its_maker_even_before_that_is_known() {
     let (mut service, [parent, child]) = (Service::default(), [7 | VIRTUAL, 8 | VIRTUAL]);
     let start = Event { action: Action::Start, thread: parent, ..Event::default() };
