@@ -115,6 +115,8 @@ So what is missing is in the matcher, which weighs `shares` against timing. That
 
 Joins and latches work where a pool's thread writes the call itself, since the task's birth names the request. They fail with `HttpClient.send` in the task, probably since the second walk finds no task that a waiter or a birth names. .NET has no births at all.
 
+[Both were traced later](new-idioms.md).
+
 ## The cost in the agent
 
 Alternating rounds cannot show 10 µs in a JVM's 500, so the relay's own stacks were sampled. In µs a call:
