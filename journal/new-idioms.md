@@ -70,6 +70,23 @@ So 4 of 10, 4 of 6 and 5 of 8 held 97% at first sight. Every run under 90% was f
 
 A `Runnable` as a root was not built. It has no state that says that it runs, and a thread's own wrapper would hide the tasks. Netty's context as a root is worse: a stale one names a request that is queued on the same thread, and containment passes that.
 
+## The cost
+
+Samples of the relay's stacks, single runs, in µs a call. The programs that walk heaps are what the prototype's figures hold.
+
+| Relay | All probes before | Walks and uprobes | All probes with one read for each object |
+| --- | --- | --- | --- |
+| Puma | 13.3 | | 8.2, from fewer look-ups of threads |
+| Netty | 17.1 | 14.1 | 9.3 |
+| ASP.NET Core | 19.0 | 14.4 | 9.0 in walks; other agents spoiled the total |
+| Tomcat, virtual threads | 12.2 | 7.4 | Spoiled likewise |
+| Tomcat, an executor | 19.2 | 11.1 | 15.8 |
+| Netty, `sendAsync` | 29.3 | 24.2 | |
+
+A read of user memory costs about 45 ns whatever its size, and a walk makes one for each field. **One read of 64 bytes for each object was built and taken back** ("Read each object of a walk once"), with a place for each thread.
+Linux 6.1's verifier gave up at a million steps, and with no branches in the step its stack was 32 bytes too large. A version with one list of places and no class on the stack passed 6.12, but was not run to its end on 6.1.
+What stays is a stage's dependent before its function, Puma's gain, and on .NET no read at address zero, whose faults took 2.4 µs a call.
+
 ## The trace id
 
 The flow weighs a family's calls one by one, and its labels mix along a fan-out. A script that gave each response the family that fitted its two gaps best showed what was there to gain.

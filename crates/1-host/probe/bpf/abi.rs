@@ -326,8 +326,6 @@ pub struct Places {
     pub next: u32,
     /// The scans that have found none since the last that did, counting those that were left out.
     pub misses: u32,
-    /// The same since a root was last found in any way.
-    pub misses_in_a_row: u64,
 }
 
 /// What an object is to a walk.

@@ -61,8 +61,6 @@ pub struct Thread {
     /// The `SSL` with which it last entered OpenSSL.
     pub tls_connection: u64,
     image: u64,
-    /// Where on a stack it last found a call's root, and that of a second walk.
-    pub places: [u32; 2],
     pub polls: u32,
     pub wakeups: u32,
     pub pid: u32,

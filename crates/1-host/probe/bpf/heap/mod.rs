@@ -80,7 +80,7 @@ struct Search {
     count: u64,
     /// Changes with each list, so that `seen` need not be cleared.
     salt: u64,
-    /// The places on the stack that are to be tried, or the objects that are to be visited.
+    /// The places on the stack that are to be tried, or those of the references that are to be followed.
     list: [u64; LIST_MAX as usize],
     seen: [u64; SEEN_MAX as usize],
 }
@@ -94,7 +94,13 @@ impl Search {
 
     #[inline(always)]
     fn begin_list(&mut self) {
-        (self.count, self.salt) = (0, self.salt.wrapping_add(SCATTER));
+        self.count = 0;
+        self.forget_met();
+    }
+
+    #[inline(always)]
+    fn forget_met(&mut self) {
+        self.salt = self.salt.wrapping_add(SCATTER);
     }
 
     #[inline(always)]
@@ -190,12 +196,7 @@ unsafe fn see_message<const T: bool, const IS_WRITE: bool>(task: Task, sock: u64
     // So a class that was never asked for is due also just after a boot.
     (first.descriptor, first.now_s) = (call.descriptor, (ktime_get_boot_ns() / 1_000_000_000) as u32 + DESCRIPTION_S);
     let root = match call.root {
-        0 => roots::find(
-            roots::own_stack(task, &heap.java)?,
-            &mut heap.places[0],
-            &mut task.known_thread()?.places[0],
-            slot,
-        ),
+        0 => roots::find(roots::own_stack(task, &heap.java)?, &mut heap.places[0], slot),
         known => Some(known),
     };
     let Some(root) = root else {
@@ -206,18 +207,17 @@ unsafe fn see_message<const T: bool, const IS_WRITE: bool>(task: Task, sock: u64
     // A pool's thread that waits for the call, or is about to, does so for the task that it runs.
     if !findings.has_ended()
         && let Some(bottom) = java::helpers_stack(task, &heap.java, findings.helper, findings.made_for_call, root)
-        && let Some(outer) = roots::find([0, bottom], &mut heap.places[1], &mut task.known_thread()?.places[1], slot)
+        && let Some(outer) = roots::find([0, bottom], &mut heap.places[1], slot)
     {
         let helper = core::mem::replace(&mut findings, *walk::from(outer, slot)?).helper;
         // That was the future for which it waits, and not the task that it runs.
         if helper != 0 && findings.helper == helper && !findings.has_ended() {
-            roots::forget(&mut heap.places[1], &mut task.known_thread()?.places[1]);
+            roots::forget(&mut heap.places[1], search(slot)?);
         }
     }
     // A stale word may point to a task that another thread runs by now. This one's own context tells.
     if findings.connection != 0
-        && let Some(thread) =
-            roots::find([0, task.thread_pointer()], &mut heap.places[1], &mut task.known_thread()?.places[1], slot)
+        && let Some(thread) = roots::find([0, task.thread_pointer()], &mut heap.places[1], slot)
     {
         let own = walk::from(thread, slot)?.connection;
         (own == 0 || own == findings.connection).then_some(())?;

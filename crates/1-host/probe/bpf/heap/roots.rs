@@ -3,8 +3,8 @@
 //! A stack also holds stale words, so a channel counts only if it owns this very socket, and a task only while it runs.
 //! Compiled frames have fixed sizes, so a root is nearly always where one has been before, and a scan is the exception.
 
-use super::{Search, Slot, repeat, search};
-use crate::abi::{Class, Guard, JavaThreads, Places, kind, root};
+use super::{LIST_MAX, Search, Slot, repeat, search};
+use crate::abi::{Class, JavaThreads, Places, kind, root};
 use crate::java::JavaThread;
 use crate::kernel::{masked, read_user};
 use crate::watch::Task;
@@ -19,18 +19,13 @@ const CHUNK_WORDS: u64 = 8;
 const CHUNK_BYTES: u64 = 8 * CHUNK_WORDS;
 /// On Java an event loop's channel is near the top, and a pool's task near the bottom. On .NET a task is near the top,
 /// and the thread's own object near the bottom. The JVM's own frames and a pool's take about 4 KiB.
-const JAVA_CHUNKS: [u32; 2] = [64, 128];
-const DOTNET_CHUNKS: [u32; 2] = [256, 256];
-/// Of a scan's places, the nearest first. Each turn is a branch, and a verifier holds at most 8,192 on one path.
-const TRIED_MAX: u32 = 256;
+const JAVA_CHUNKS: u32 = 96;
+const DOTNET_CHUNKS: u32 = 256;
 /// From a channel to its socket.
 const HOPS_MAX: u32 = 4;
 /// After so many scans in vain, as where each thread makes its own calls, only one in `SCAN_PERIOD` is made.
 const MISSES_MAX: u32 = 256;
 const SCAN_PERIOD: u32 = 64;
-/// A scan takes about 100 µs, so a process that has long had no root at all gets still fewer.
-const MISSES_IN_A_ROW_MAX: u64 = 4096;
-const LONG_SCAN_PERIOD: u32 = 1024;
 
 #[repr(C)]
 pub(super) struct Stack {
@@ -41,6 +36,8 @@ pub(super) struct Stack {
     /// How many of the listed places have been tried.
     tried: u64,
     root: u64,
+    /// The one that was tried last.
+    place: u64,
 }
 
 /// The top and the bottom of the current thread's stack. Zero is an end that is not searched.
@@ -54,55 +51,41 @@ pub(super) unsafe fn own_stack(task: Task, java: &JavaThreads) -> Option<[u64; 2
     Some([read_user(thread.address + java.stack_pointer), if thread.is_virtual { 0 } else { task.thread_pointer() }])
 }
 
-/// `latest` is tried first. A JVM shifts each thread's stack by one of eight amounts, so a thread keeps its own.
 #[inline(always)]
-pub(super) unsafe fn find([top, bottom]: [u64; 2], places: &mut Places, latest: &mut u32, slot: Slot) -> Option<u64> {
+pub(super) unsafe fn find([top, bottom]: [u64; 2], places: &mut Places, slot: Slot) -> Option<u64> {
     let first = search(slot)?;
-    let [top_chunks, bottom_chunks] = if first.heap.java.own == 0 { DOTNET_CHUNKS } else { JAVA_CHUNKS };
+    let chunks = if first.heap.java.own == 0 { DOTNET_CHUNKS } else { JAVA_CHUNKS };
     (first.stack.top, first.stack.bottom) = (top, bottom);
-    first.list[0] = (*latest).into();
-    first.list[1..].iter_mut().zip(&places.known).for_each(|(item, place)| *item = (*place).into());
-    first.count = u64::from(places.next) + 1;
-    if let Some(search) = pick(slot, places.known.len() as u32 + 1) {
-        *latest = *search.item(search.stack.tried.wrapping_sub(1)) as u32;
-        // Every core reads this line of the cache.
-        if places.misses_in_a_row != 0 {
-            places.misses_in_a_row = 0;
-        }
+    first.list.iter_mut().zip(&places.known).for_each(|(item, place)| *item = (*place).into());
+    first.count = places.next.into();
+    if let Some(search) = pick(slot, places.known.len() as u32) {
         return Some(search.stack.root);
     }
-    (places.misses, places.misses_in_a_row) = (places.misses.wrapping_add(1), places.misses_in_a_row + 1);
-    let period = if places.misses_in_a_row < MISSES_IN_A_ROW_MAX { SCAN_PERIOD } else { LONG_SCAN_PERIOD };
-    (places.misses < MISSES_MAX || places.misses % period == 0).then_some(())?;
-    let search = match scan(0, top_chunks, slot) {
-        Some(found) => found,
-        None => scan(FROM_BOTTOM, bottom_chunks, slot)?,
-    };
+    places.misses = places.misses.wrapping_add(1);
+    (places.misses < MISSES_MAX || places.misses % SCAN_PERIOD == 0).then_some(())?;
+    search(slot)?.begin_list();
+    search(slot)?.stack.scanned = 0;
+    repeat(heap_scan, slot, chunks);
+    // In a shallow stack the two scans meet, and a task is a root only by its place from the bottom.
+    search(slot)?.forget_met();
+    search(slot)?.stack.scanned = FROM_BOTTOM;
+    repeat(heap_scan, slot, chunks);
+    let search = pick(slot, LIST_MAX as u32)?;
     let index = masked(places.next.into(), places.known.len() as u64 - 1);
-    *latest = *search.item(search.stack.tried.wrapping_sub(1)) as u32;
-    *places.known.get_unchecked_mut(index as usize) = *latest;
-    (places.next, places.misses, places.misses_in_a_row) = (places.next.wrapping_add(1), 0, 0);
+    *places.known.get_unchecked_mut(index as usize) = search.stack.place as u32;
+    (places.next, places.misses) = (places.next.wrapping_add(1), 0);
     Some(search.stack.root)
 }
 
-/// For a place that hides the right one. There may be none, so scans become rare until one has succeeded.
+/// For a last root whose place hides the right one. There may be none, so scans become rare until one has succeeded.
 #[inline(always)]
-pub(super) fn forget(places: &mut Places, latest: &mut u32) {
-    let place = core::mem::take(latest);
+pub(super) unsafe fn forget(places: &mut Places, search: &Search) {
     for known in &mut places.known {
-        *known *= u32::from(*known != place);
+        // With no branch, or a verifier would try every combination.
+        let differs = u64::from(*known ^ search.stack.place as u32).wrapping_neg() >> 63;
+        *known *= core::ptr::read_volatile(&differs) as u32;
     }
-    places.misses = places.misses.max(MISSES_MAX);
-}
-
-/// Each end has a list of its own. In a shallow stack they meet, and a task is a root only by its place from one.
-#[inline(always)]
-unsafe fn scan(end: u64, chunks: u32, slot: Slot) -> Option<&'static mut Search> {
-    let first = search(slot)?;
-    first.begin_list();
-    first.stack.scanned = end;
-    repeat(heap_scan, slot, chunks);
-    pick(slot, TRIED_MAX)
+    places.misses = MISSES_MAX;
 }
 
 /// Tries the listed places in turn, until one holds a root.
@@ -160,7 +143,7 @@ turn! {
     fn heap_try_place(search) {
         (search.stack.tried < search.count).then_some(())?;
         let place = *search.item(search.stack.tried);
-        search.stack.tried += 1;
+        (search.stack.tried, search.stack.place) = (search.stack.tried + 1, place);
         if !search.stack.has_end(place) {
             return Some(());
         }
@@ -180,12 +163,8 @@ turn! {
 
 #[inline(always)]
 unsafe fn is_running(search: &Search, task: u64, class: &Class) -> bool {
-    for Guard { at, mask, value } in class.guards {
-        if mask != 0 && read_user::<u32>(task + u64::from(at)) & mask != value {
-            return false;
-        }
-    }
-    class.needs_waiter == 0 || search.heap.reference(task, class.fields[0]) != search.heap.widen(0)
+    class.guards.iter().all(|guard| read_user::<u32>(task + u64::from(guard.at)) & guard.mask == guard.value)
+        && (class.needs_waiter == 0 || search.heap.reference(task, class.fields[0]) != search.heap.widen(0))
 }
 
 #[inline(always)]
