@@ -30,4 +30,7 @@ A victim's control group is often deleted with it, so `memory.events` is no use.
 - The quota read "waited for a processor". The agent had found the process's control group once, before the check moved it. It now looks again every 20 s.
 - The kill gave no sentence. The wrong guess was that it would be on failed requests of the culprit, but a dead service has none: only its callers' calls fail. The first spans after the onset are now read too, which are its host's marks of refused connections.
 
-Not tried live: memory and I/O pressure, cgroup v2's quota, and an agent in a container. Only unit tests cover their thresholds.
+A review by another model found two more faults. An agent in a container read each workload's own `/sys/fs/cgroup`, where that could have put a pipe and stopped the capture; it now goes without.
+And a process that had exited up to 15 s before somebody else's kill passed for its victim.
+
+Not tried live: memory and I/O pressure, and cgroup v2's quota. Only unit tests cover their thresholds.

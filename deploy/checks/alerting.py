@@ -21,7 +21,7 @@ REQPATH, DEPLOY = sys.argv[1], Path(__file__).resolve().parents[1]
 NODES = [f"127.0.0.1:{port}" for port in range(7700, 7703)]
 URLS = ",".join(f"http://{node}" for node in NODES)
 ONSET_S = 20
-received: dict[str, list[Any]] = {"/paged": [], "/unrouted": [], "/hook": [], "/refused": []}
+received: dict[str, list[Any]] = {"/paged": [], "/warned": [], "/unrouted": [], "/hook": [], "/refused": []}
 hook_is_up = threading.Event()
 
 
@@ -65,11 +65,12 @@ def start_monitoring(stack: ExitStack) -> None:
     Path("prometheus.yml").write_text(json.dumps({"global": timing, "rule_files": rules, "scrape_configs": [scrape]}))
     teams = [
         {"receiver": "paged", "matchers": ['team="ledger-team"', 'severity="critical"']},
-        {"receiver": "muted", "matchers": ['team="ledger-team"', 'severity="warning"']},
+        {"receiver": "warned", "matchers": ['team="ledger-team"', 'severity="warning"']},
     ]
     route = {"receiver": "unrouted", "group_by": ["..."], "group_wait": "0s", "group_interval": "1s", "routes": teams}
-    hooks = [{"name": it, "webhook_configs": [{"url": f"http://127.0.0.1:9000/{it}"}]} for it in ("paged", "unrouted")]
-    Path("alertmanager.yml").write_text(json.dumps({"route": route, "receivers": [*hooks, {"name": "muted"}]}))
+    names = ("paged", "warned", "unrouted")
+    hooks = [{"name": it, "webhook_configs": [{"url": f"http://127.0.0.1:9000/{it}"}]} for it in names]
+    Path("alertmanager.yml").write_text(json.dumps({"route": route, "receivers": hooks}))
     prometheus = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", "--enable-feature=exemplar-storage"]
     start(stack, "prometheus", "prometheus", *prometheus, "--web.listen-address=127.0.0.1:9090")
     alertmanager = ["--config.file=alertmanager.yml", "--storage.path=alerts", "--cluster.listen-address="]
@@ -119,6 +120,8 @@ def check_notices() -> None:
         assert [notice["status"] for notice in received[path]] == ["firing", "resolved"], received[path]
     (alert,) = received["/paged"][0]["alerts"]
     assert alert["labels"]["service"] == received["/hook"][0]["incident"]["service"] == incident["service"] == "ledger"
+    eventually("a warning, if there was one, has ended", lambda: len(received["/warned"]) != 1)
+    assert [notice["status"] for notice in received["/warned"]] in ([], ["firing", "resolved"]), received["/warned"]
     assert received["/unrouted"] == []
     assert (incident["severity"], incident["labels"]["team"]) == ("critical", "ledger-team"), incident
     assert alert["labels"]["example_com_cost_centre"] == "7", alert

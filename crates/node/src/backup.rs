@@ -126,7 +126,14 @@ impl Transfers {
 
     pub(crate) fn routes(self: Arc<Self>) -> Router {
         let handle = async |State(transfers): State<Arc<Self>>, body: Bytes| {
-            transfers.answer(tagged::take(&body).map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))?.0).await
+            let request = tagged::take(&body).map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))?.0;
+            let name = match request {
+                Request::BeginBackup { .. } | Request::RenewLease(_) | Request::EndLease(_) | Request::ReadBlob(_) => {
+                    "backup"
+                }
+                _ => "restore",
+            };
+            Ok::<_, Refusal>((axum::Extension(reqpath_access::OrderName(name.into())), transfers.answer(request).await))
         };
         // The gate limits the body.
         Router::new().route(TRANSFER_PATH, post(handle).layer(DefaultBodyLimit::disable())).with_state(self)

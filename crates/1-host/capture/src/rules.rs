@@ -128,6 +128,18 @@ struct ServiceRule {
     probes: Option<bool>,
     #[serde(default)]
     labels: Labels,
+    #[serde(skip)]
+    is_of_cluster: bool,
+}
+
+/// All that a file turns off, read so that keys of a later release do no harm.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Switches {
+    capture: Option<bool>,
+    probes: Option<bool>,
+    name: Option<Name>,
+    service: Vec<Switches>,
 }
 
 /// What is known of a process, a container, or an address in a file.
@@ -157,13 +169,25 @@ impl Rules {
 
     /// `path` only names the text in messages.
     pub fn of_cluster(text: &str, path: &Path) -> Result<Rules, FileError> {
-        let rules = Rules::parse(text, path)?;
+        let mut rules = Rules::parse(text, path)?;
+        rules.services.iter_mut().for_each(|rule| rule.get_mut().is_of_cluster = true);
         match &rules.cluster_may_reveal {
             Some(key) => {
                 Err(error_at(text, path, Some(key.span()), "only a host's own file may have `cluster_may_reveal`"))
             }
             None => Ok(rules),
         }
+    }
+
+    /// For a file of the cluster's that cannot be read whole.
+    pub fn switches_of(text: &str) -> Rules {
+        let Switches { capture, probes, service, .. } = toml::from_str(text).unwrap_or_default();
+        let mute = |Switches { name, probes, .. }| {
+            let (address, port, command, cgroup, labels) = Default::default();
+            let rule = ServiceRule { name: name?, probes, address, port, command, cgroup, labels, is_of_cluster: true };
+            Some(toml::Spanned::new(0..0, rule))
+        };
+        Rules { capture, probes, services: service.into_iter().filter_map(mute).collect(), ..Rules::default() }
     }
 
     fn parse(text: &str, path: &Path) -> Result<Rules, FileError> {
@@ -251,6 +275,19 @@ impl Rules {
         self.services.iter().map(toml::Spanned::get_ref).find(|rule| rule.applies_to(subject))
     }
 
+    /// The cluster cannot rename a service whose probes are off, as it would be probed under its new name.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn service_or(&self, subject: &Subject, unruled: impl FnOnce() -> Name) -> Name {
+        match self.first_for(subject) {
+            Some(rule) if rule.is_of_cluster => {
+                let unruled = unruled();
+                self.muted_services().find(|&muted| muted == unruled).unwrap_or(rule.name)
+            }
+            Some(rule) => rule.name,
+            None => unruled(),
+        }
+    }
+
     /// The name from the first rule that applies.
     pub(crate) fn service(&self, subject: &Subject) -> Option<Name> {
         self.first_for(subject).map(|rule| rule.name)
@@ -305,6 +342,23 @@ mod tests {
         assert_eq!(format!("{:?}", rules.labels.0), r#"{"rack": "7", "zone": "a"}"#);
         assert_eq!([rules.routes().len(), rules.words().count(), rules.ids().headers.len()], [1; 3]);
         assert_eq!(name(&merged("")), Some("guessed"));
+    }
+
+    #[test]
+    fn the_cluster_cannot_have_a_muted_service_probed_under_another_name() {
+        let rules = merged("service = [{ name = 'safe', probes = false }]");
+        let subject = Subject { command: "app hunter2", ..Subject::default() };
+        assert_eq!(["safe", "app"].map(|own| rules.service_or(&subject, || own.into()).as_str()), ["safe", "guessed"]);
+    }
+
+    #[test]
+    fn a_file_of_a_later_release_still_turns_things_off() {
+        let text =
+            "capture = false\ncolour = 1\nwords = ['a']\nservice = [{ name = 'safe', probes = false, size = 2 }]";
+        assert!(Rules::of_cluster(text, Path::new("rules")).is_err());
+        let rules = Rules::default().then(Rules::switches_of(text));
+        assert_eq!((rules.captures(), rules.probes(), rules.words().count()), (false, true, 0));
+        assert_eq!(Vec::from_iter(rules.muted_services()), [Name::new("safe")]);
     }
 
     #[test]

@@ -55,7 +55,6 @@ impl CheckingIn {
             host: self.options.host.to_string(),
             version: env!("CARGO_PKG_VERSION").into(),
             kernel: std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default().trim().into(),
-            received: self.cluster_rules.applied.clone(),
             is_restricted: !self.options.rules.lets_cluster_reveal(),
             ..CheckIn::default()
         };
@@ -67,7 +66,9 @@ impl CheckingIn {
             check_in.cpu_percent = 100.0 * (used_s - cpu_s) as f32 / seconds;
             (last, cpu_s, check_in.memory_bytes) = (Instant::now(), used_s, memory_bytes);
             check_in.labels = self.options.host_labels();
-            check_in.applied = self.cluster_rules.applied.clone();
+            let ClusterRules { received, applied, refusal, .. } = &self.cluster_rules;
+            (check_in.received, check_in.applied, check_in.refusal) =
+                (received.clone(), applied.clone(), refusal.clone());
             let (probes, counts) = {
                 let mut capture = self.capture.lock();
                 (capture.probes, std::mem::take(&mut capture.unnamed_routes))
@@ -77,13 +78,8 @@ impl CheckingIn {
             check_in.unnamed_routes = busiest(&mut rates, counts, seconds);
             pause = match self.post(&mut node, &check_in).await {
                 Ok(Answer { rules: Some(sets) }) => {
-                    check_in.received = sets.iter().map(|set| set.id).collect();
-                    let taken = self.cluster_rules.take(&sets).map(|rules| self.rules.send_replace(rules));
-                    check_in.refusal = taken.err().map(|cause| format!("{cause:#}"));
-                    match &check_in.refusal {
-                        Some(cause) => tracing::warn!("the cluster's rules are refused: {cause}"),
-                        None => tracing::info!(sets = sets.len(), "the cluster's rules have changed"),
-                    }
+                    tracing::info!(sets = sets.len(), "the cluster's rules have changed");
+                    self.rules.send_replace(self.cluster_rules.take(&sets));
                     rates.clear();
                     PAUSE_AFTER_CHANGE
                 }

@@ -10,40 +10,49 @@ use reqpath_rollout::{RuleSet, RuleSetId};
 pub struct ClusterRules {
     own: Rules,
     file: PathBuf,
+    pub received: Vec<RuleSetId>,
     pub applied: Vec<RuleSetId>,
+    /// Why some that were received are not applied.
+    pub refusal: Option<String>,
 }
 
 impl ClusterRules {
     /// Gives the rules to start with.
     pub fn open(own: Rules, spool: &Path) -> (Self, Rules) {
-        let mut this = ClusterRules { own, file: spool.join("cluster-rules.json"), applied: Vec::new() };
-        let rules = this.load().unwrap_or_else(|cause| {
+        let (file, (received, applied, refusal)) = (spool.join("cluster-rules.json"), Default::default());
+        let mut this = ClusterRules { own, file, received, applied, refusal };
+        let sets = this.load().unwrap_or_else(|cause| {
             tracing::warn!("until a node answers, only the host's own rules hold: {}: {cause:#}", this.file.display());
-            this.own.clone()
+            Vec::new()
         });
+        let rules = this.merge(&sets);
         (this, rules)
     }
 
-    fn load(&mut self) -> Result<Rules> {
-        let sets: Vec<RuleSet> =
-            if self.file.exists() { serde_json::from_slice(&std::fs::read(&self.file)?)? } else { Vec::new() };
-        self.merge(&sets)
+    fn load(&self) -> Result<Vec<RuleSet>> {
+        Ok(if self.file.exists() { serde_json::from_slice(&std::fs::read(&self.file)?)? } else { Vec::new() })
     }
 
-    /// If one set cannot be read, none is taken.
-    pub fn take(&mut self, sets: &[RuleSet]) -> Result<Rules> {
-        let rules = self.merge(sets)?;
+    pub fn take(&mut self, sets: &[RuleSet]) -> Rules {
         if let Err(cause) = self.save(sets) {
             tracing::warn!("the cluster's rules will not outlast this run: {}: {cause:#}", self.file.display());
         }
-        Ok(rules)
+        self.merge(sets)
     }
 
-    fn merge(&mut self, sets: &[RuleSet]) -> Result<Rules> {
-        let read = |set: &RuleSet| Rules::of_cluster(&set.text, Path::new(&format!("rules {}", set.id.number)));
-        let rules = sets.iter().try_fold(self.own.clone(), |rules, set| read(set).map(|more| rules.then(more)))?;
-        self.applied = sets.iter().map(|set| set.id).collect();
-        Ok(rules)
+    /// A set that cannot be read still turns off what it says.
+    fn merge(&mut self, sets: &[RuleSet]) -> Rules {
+        (self.received, self.applied, self.refusal) = (sets.iter().map(|set| set.id).collect(), Vec::new(), None);
+        let mut rules = self.own.clone();
+        for set in sets {
+            let read = Rules::of_cluster(&set.text, Path::new(&format!("rules {}", set.id.number)));
+            rules = rules.then(read.inspect(|_| self.applied.push(set.id)).unwrap_or_else(|cause| {
+                tracing::warn!("only the switches of this set are obeyed: {cause}");
+                self.refusal = Some(cause.to_string());
+                Rules::switches_of(&set.text)
+            }));
+        }
+        rules
     }
 
     fn save(&self, sets: &[RuleSet]) -> Result<()> {

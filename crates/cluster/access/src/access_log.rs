@@ -13,6 +13,8 @@ use tokio::sync::mpsc::{Receiver, Sender, channel};
 use crate::{Caller, Role, Token};
 
 const WAITING_MAX: usize = 4096;
+/// So that readers cannot keep an operator from withdrawing their tokens.
+const KEPT_FOR_OPERATORS: usize = 1024;
 
 /// A response's extension that names the order, whose body may hold secrets.
 #[derive(Clone)]
@@ -49,6 +51,9 @@ impl AccessLog {
 
     /// `None` while the disk is too far behind.
     pub(crate) fn begin(&self, address: IpAddr, caller: &Caller, request: String) -> Option<Pending> {
+        if caller.role != Role::Operator && self.0.capacity() <= KEPT_FOR_OPERATORS {
+            return None;
+        }
         let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let token = if let Token::Named(name) = &caller.token { Some(name.clone()) } else { None };
         let (role, person) = (caller.role, caller.person.clone());
@@ -84,5 +89,20 @@ fn keep_writing(path: &Path, mut entries: Receiver<Entry>) {
         if let (true, Err(cause)) = (std::mem::replace(&mut was_written, written.is_ok()), written) {
             tracing::error!("requests are missing from {} until it can be written again: {cause}", path.display());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn readers_that_fill_the_log_leave_room_for_an_operator() {
+        let (sender, _unread) = channel(WAITING_MAX);
+        let log = AccessLog(sender);
+        let begin =
+            |role| log.begin([127, 0, 0, 1].into(), &Caller { role, token: Token::None, person: None }, "GET /".into());
+        assert_eq!(std::iter::from_fn(|| begin(Role::Reader)).count(), WAITING_MAX - KEPT_FOR_OPERATORS);
+        assert!(begin(Role::Operator).is_some());
     }
 }

@@ -88,41 +88,21 @@ impl Gate {
         on_role: impl FnOnce(),
     ) -> Response {
         let caller = Caller::of(request.headers(), self.keys(), self.find_token.as_ref()).inspect(|_| on_role());
-        let (caller, mut logged) = match self.begin_entry(address, &caller, &request) {
-            Ok(logged) => (caller, logged),
-            Err(refusal) => (Err(refusal), None),
+        let mut logged = None;
+        let (mut response, is_refused) = match self.pass(address, caller, &mut request, &mut logged).await {
+            Ok(response) => (response, false),
+            Err(refusal) => (refusal.answer(request.uri().path(), request.headers()), true),
         };
-        let mut response = match self.pass(address, caller, &mut request).await {
-            Ok(response) => response,
-            Err(refusal) => {
-                REFUSED_REQUESTS.fetch_add(1, Relaxed);
-                let answer = refusal.answer(request.uri().path(), request.headers());
-                discard_body(request).await;
-                answer
-            }
-        };
-        if let Some(entry) = logged.as_mut().map(Pending::entry) {
-            entry.status = Some(response.status().as_u16());
-            entry.order = response.extensions_mut().remove().map(|OrderName(name)| name);
+        if let Some(mut logged) = logged {
+            logged.entry().status = Some(response.status().as_u16());
+            logged.entry().order = response.extensions_mut().remove().map(|OrderName(name)| name);
+        }
+        if is_refused {
+            REFUSED_REQUESTS.fetch_add(1, Relaxed);
+            discard_body(request).await;
         }
         browser::forbid_embedding(response.headers_mut());
         response
-    }
-
-    /// Shipments and probes of readiness are not logged, nor are strangers, who could fill the disk.
-    fn begin_entry(
-        &self,
-        address: IpAddr,
-        caller: &Result<Caller, Refusal>,
-        request: &Request,
-    ) -> Result<Option<Pending>, Refusal> {
-        let is_logged = || self.rules_for(request).0 != Role::Agent && request.uri().path() != READY_PATH;
-        let Some((log, caller)) = self.log.as_ref().zip(caller.as_ref().ok()).filter(|_| is_logged()) else {
-            return Ok(None);
-        };
-        let asked = request.uri().path_and_query().map_or("", |it| it.as_str());
-        let asked = format!("{} {}", request.method(), &asked[..asked.floor_char_boundary(ADDRESS_BYTES_MAX)]);
-        log.begin(address, caller, asked).map(Some).ok_or(Refusal::Busy)
     }
 
     async fn pass(
@@ -130,18 +110,27 @@ impl Gate {
         address: IpAddr,
         caller: Result<Caller, Refusal>,
         request: &mut Request,
+        logged: &mut Option<Pending>,
     ) -> Result<Response, Refusal> {
         self.check_source(request)?;
         let (needed, limits) = self.rules_for(request);
-        let allowed =
-            caller.and_then(|it| if it.may_act_as(needed) { Ok(it) } else { Err(Refusal::NeedsRole(needed)) });
-        let is_allowed = allowed.is_ok();
+        let is_allowed = caller.as_ref().is_ok_and(|caller| caller.may_act_as(needed));
         let limits = if is_allowed { limits } else { &self.strangers };
         limits.count(address)?;
-        match allowed {
-            Ok(caller) if needed == Role::Operator => drop(request.extensions_mut().insert(caller)),
-            Err(refusal) if request.uri().path() != READY_PATH => return Err(refusal),
-            _ => {}
+        let is_probe = request.uri().path() == READY_PATH;
+        // Strangers and agents are not logged, nor is a flood, since they could fill the disk.
+        if let (Some(log), Ok(caller)) = (&self.log, &caller)
+            && ![needed, caller.role].contains(&Role::Agent)
+            && !is_probe
+        {
+            let asked = format!("{} {}", request.method(), request.uri().path_and_query().map_or("", |it| it.as_str()));
+            *logged = Some(log.begin(address, caller, asked).ok_or(Refusal::Busy)?);
+        }
+        if !is_allowed && !is_probe {
+            return Err(caller.err().unwrap_or(Refusal::NeedsRole(needed)));
+        }
+        if let (Role::Operator, Ok(caller)) = (needed, caller) {
+            request.extensions_mut().insert(caller);
         }
         let [_turn, mut room] = limits.make_room(request.body())?;
         *request.body_mut() = limits.read(std::mem::take(request.body_mut())).await?;

@@ -23,7 +23,7 @@ pub struct CheckIn {
     /// `probed`, or why not.
     pub probes: String,
     pub is_capturing: bool,
-    /// The sets that it was last sent, and those that it goes by. They differ if it has refused the first.
+    /// The sets that it was last sent, and those that it goes by. They differ if it has refused one.
     pub received: Vec<RuleSetId>,
     pub applied: Vec<RuleSetId>,
     pub refusal: Option<String>,

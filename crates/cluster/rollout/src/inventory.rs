@@ -17,7 +17,7 @@ const BYTES_PER_ITEM: usize = 96;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RulesState {
-    /// It could not read the cluster's rules, and goes by its earlier ones.
+    /// It could not read one of the cluster's sets, and obeys only the switches of that.
     Refused,
     /// It has yet to apply the present ones.
     Behind,

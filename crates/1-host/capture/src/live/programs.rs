@@ -223,7 +223,7 @@ impl Programs {
         let command = facts.arguments.join(" ");
         let subject =
             Subject { addresses, listening_ports: &listening_ports, command: &command, cgroup: &facts.cgroup };
-        let service = self.options.rules.service(&subject).unwrap_or_else(|| self.names.service(&facts.service()));
+        let service = self.options.rules.service_or(&subject, || self.names.service(&facts.service()));
         let container = facts.container().filter(|_| has_own_network).and_then(|name| self.names.container(&name));
         let container = container.map(|name| self.apart_from_namesake(name, facts.pod.as_ref(), founder));
         // Numbers are used again, so they need no limit.

@@ -99,10 +99,13 @@ impl StrainMeter {
         if std::mem::replace(known, count as i64) != count as i64 {
             *risen_ns = now_ns;
         }
-        for watched in self.instances.values_mut().filter(|_| *risen_ns > now_ns - DEATH_WITHIN_NS) {
-            let is_recent = |reading: &&Reading| reading.pid != 0 && reading.at_ns > *risen_ns - READING_LIFE_NS;
-            if watched.reading.as_ref().filter(is_recent).is_some_and(|reading| has_ended(reading.pid)) {
-                (watched.killed_ns, watched.reading) = (Some(now_ns), None);
+        let is_after_kill = *risen_ns > now_ns - DEATH_WITHIN_NS;
+        for watched in self.instances.values_mut() {
+            let Some(reading) = watched.reading.as_mut().filter(|reading| reading.pid != 0) else { continue };
+            // Ends are noted all the time, so that an earlier exit is not put down to a later kill.
+            if !processes::lives(reading.pid) || is_after_kill && has_ended(reading.pid) {
+                reading.pid = 0;
+                watched.killed_ns = is_after_kill.then_some(now_ns).or(watched.killed_ns);
             }
         }
     }
@@ -143,19 +146,15 @@ impl Watched {
 }
 
 impl Groups {
-    /// An agent in a container does not see the host's groups, but each container has its own at the root.
+    /// None for a group outside the agent's own cgroup namespace. A process's own view of it could be any file.
     fn of(pid: i32) -> Groups {
         let groups = Process::new(pid).and_then(|process| process.cgroups()).map(|it| it.0).unwrap_or_default();
         let find = |controller: Option<&str>, mounts: &[&str], file: &str| {
             let group = groups
                 .iter()
                 .find(|it| controller.map_or(it.hierarchy == 0, |own| it.controllers.iter().any(|it| it == own)))?;
-            let is_in_view = !group.pathname.contains("..");
-            let folder = |mount| match is_in_view {
-                true => format!("/sys/fs/cgroup{mount}{}", group.pathname),
-                false => format!("/proc/{pid}/root/sys/fs/cgroup{mount}"),
-            };
-            mounts.iter().map(|mount| PathBuf::from(folder(mount))).find(|folder| folder.join(file).exists())
+            let folders = mounts.iter().map(|mount| PathBuf::from(format!("/sys/fs/cgroup{mount}{}", group.pathname)));
+            folders.filter(|_| !group.pathname.contains("..")).find(|folder| folder.join(file).exists())
         };
         Groups {
             cpu: find(Some("cpu"), &["/cpu"], "cpu.stat").or_else(|| find(None, &[""], "cpu.stat")),

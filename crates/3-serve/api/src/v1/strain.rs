@@ -97,8 +97,9 @@ impl Samples {
             SLOW_FACTOR * *durations.get(durations.len() * 9 / 10).filter(|_| durations.len() >= USUAL_MIN)? as f64;
         let is_harmed = |it: &Visit| if self.is_slowness { it.duration_ns as f64 > limit_ns } else { it.failed };
         let harmed = Vec::from_iter(self.worst.iter().chain(&self.now).filter(|it| is_harmed(it)));
-        let killed =
-            Vec::from_iter(self.worst.iter().chain(&self.now).filter(|it| it.strains.has(Strain::KilledForMemory)));
+        // The calls to a dead instance fail without reaching it, so only for slowness can it be asked to show harm itself.
+        let is_killed = |it: &&Visit| it.strains.has(Strain::KilledForMemory) && (!self.is_slowness || is_harmed(it));
+        let killed = Vec::from_iter(self.worst.iter().chain(&self.now).filter(is_killed));
         if !killed.is_empty() && share(&self.usual, |it| it.strains.has(Strain::KilledForMemory)) == 0.0 {
             return Some(format!("A process of {} was killed for lack of memory.", names(killed)));
         }

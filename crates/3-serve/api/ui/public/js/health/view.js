@@ -35,12 +35,14 @@ export async function healthView({ query }) {
     );
   }
   const unanswered = [instances, clocks].find((answer) => answer.status === "rejected");
-  return stack(
-    report(status.value, valueOr(instances), valueOr(clocks), query, unanswered?.reason.message),
+  const page = report(status.value, valueOr(instances), valueOr(clocks), query, unanswered?.reason.message);
+  // A refresh keeps the block that holds the form as it is, so these cannot share a wrapper with the rest.
+  page.append(
     ...(rollout.status === "fulfilled"
-      ? rolloutCards(rollout.value)
+      ? rolloutCards(rollout.value).filter((it) => it !== false)
       : [card("Versions and rules", null, toned("muted", `Not known just now: ${rollout.reason.message}`))]),
   );
+  return page;
 }
 
 /** @template T @param {PromiseSettledResult<T[]>} answer */
