@@ -142,3 +142,5 @@ Of 2,250 new seeds from 840,000, 8,400,000, 10,840,000, 20,840,000 and 30,840,00
 | 8,400,712 | A call was linked again without its request, and its matcher held it for 24 s without doubting it | **Open** |
 | 8,400,760 | A trace is misdated by its host's step of 20 s | **Open,** and not traced |
 | 10,840,490 | After a write-off, `caller_missing` denies a stored call | **Open,** and not traced |
+
+With those mends, 2 of 81 further seeds from 8,600,000 failed, and both fail on `4ae32535` too. 8,600,032 misdates a trace by an hour, and 8,600,041 shows a running agent as stopped. Neither was traced.
