@@ -28,6 +28,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Alibis for background work, and a process's record](track-record.md)
 - [Sure only in the worst case](worst-case-ratings.md)
 - [Second opinions, and what the search can spare](second-opinions.md)
+- [Errors that leave no sign](errors-without-signs.md)
 - [What the agent has not proved](unproven-spans.md)
 - [A CI whose verdicts do not depend on the machine](steady-ci.md)
 - [Choosing a request's traces together](families.md)
@@ -40,6 +41,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 
 - [Reading SQL Server, Cassandra, Thrift and MQTT](enterprise-protocols.md)
 - [Following hand-offs between threads in Java, .NET and Ruby](hand-offs.md)
+- [Java and .NET in idioms that the rules had not met](new-idioms.md)
 - [What the agent's fixes cost](agent-cost.md): *record*
 - [Finding the process behind a connection](agent-owners.md)
 - [Socket events beside packets](probes.md)
@@ -57,6 +59,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Finding the spans that are in traces already](suspects.md)
 - [An agent's present goes ahead of its backlog](shipping-ahead.md)
 - [Where the bytes between nodes go](bytes-between-nodes.md)
+- [Copying blobs as changes](copying-changes.md)
 - [A service's name comes only from a place that holds one](service-names.md)
 - [Seven more protocols, and statements](more-protocols.md)
 - [Following a request through a queue](queues.md)
@@ -126,8 +129,10 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [An overload of nodes that have whole cores](overload.md): **replaced** by [skips](skipping.md)
 - [A live pipeline that skips, and what share of an overload can be in time](skipping.md)
 - [Assembly among 24,000 hosts](large-fleets.md)
+- [Overload, returning agents, a million pods and a soak, on one machine](large-fleets-measured.md): *record*
 - [The worst day at full size](full-size.md): *record*
 - [A node's work among 6 to 100](many-nodes.md)
+- [Why traces were late on idle nodes](idle-and-late.md)
 
 ## The cluster
 
@@ -165,7 +170,9 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [The format of stored traces](segment-format.md)
 - [Queries while the disk budget thins their range](thinning.md)
 - [One query language over segments that are packed by trace](traceql.md)
+- [Timings: spans added up by sort and second, for TraceQL](timings.md)
 - [SDKs' spans are kept apart, and joined when a trace is read](sdk-spans.md)
+- [A period against last week, and who needs a route](changes-and-dependents.md)
 
 ## Blame and the UI
 
@@ -214,7 +221,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 ## Speed
 
 - [Where the time goes](where-the-time-goes.md): *record*
-- [Giving a worker work by what it gets done](slow-machines.md), not merged
+- [Giving a worker work by what its machine gets](slow-machines.md)
 - [What a node's waking, files and calls cost](waking.md)
 - [What broke at full load](full-load.md): *record*
 - [What a span costs outside linking and assembly](node-overheads.md)
