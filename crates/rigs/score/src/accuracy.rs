@@ -211,10 +211,7 @@ impl<'a> Scorer<'a> {
         let spoiled: FxHashSet<usize> = spoiled.map(|&place| self.rated_root(place)).collect();
         for root in scored.filter(|&place| self.key.roots[place] == place || self.is_served_late(place)) {
             let Some(confidence) = self.said[root].trace_confidence else { continue };
-            // Each user's request counts once in the calibration, however many late traces it caused.
-            if self.key.roots[root] == root {
-                trace_claims.add(confidence, !spoiled.contains(&root));
-            }
+            trace_claims.add(confidence, !spoiled.contains(&root));
             if confidence >= SURE {
                 add(&mut marks.totals, "sure traces that are exact", !spoiled.contains(&root));
             }

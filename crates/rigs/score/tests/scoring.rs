@@ -197,15 +197,14 @@ fn work_after_a_timeout_answers_to_the_confidence_of_its_own_trace() {
         (4, "db", "client", 400, 450, false, Some(3)),
         (5, "db", "server", 300, 600, false, None),
     ];
-    let percent_exact_if_sure = |late_confidence: f64| {
+    let overconfidence = |late_confidence: f64| {
         let mut traces = [trace(&[(1, None), (2, Some(1))]), trace(&[(3, None)]), trace(&[(5, None), (4, Some(5))])];
         traces[1]["caused_by"] = id(2).into();
         (traces[0]["confidence"], traces[1]["confidence"]) = (1.into(), late_confidence.into());
         let dir = files(&spans, &traces);
         let report = score_files(dir.path(), &dir.path().join("traces.jsonl"), 0.0).unwrap();
         assert_eq!(report.shares["traces sure and exact"].hits, 0);
-        assert_eq!(report.trace_overconfidence_percent, Some(0.0));
-        report.shares["sure traces that are exact"].percent()
+        report.trace_overconfidence_percent
     };
-    assert_eq!([0.0, 1.0].map(percent_exact_if_sure), [100.0, 50.0]);
+    assert_eq!([0.0, 1.0].map(overconfidence), [Some(0.0), Some(50.0)]);
 }
