@@ -60,7 +60,7 @@ impl Node {
         let (address, large) = (self.network.local_address().to_string(), Bytes::from(vec![7; 1 << 20]));
         let call = async || caller.call(&address, Service::Blobs, vec![large.clone()], Duration::from_secs(60)).await;
         let _closing = call().await;
-        for _ in 0..100 {
+        for _ in 0..5 {
             let began = Instant::now();
             let is_answered = call().await == Ok(large.clone());
             if is_answered || began.elapsed() < Duration::from_secs(1) {

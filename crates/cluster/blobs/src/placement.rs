@@ -14,8 +14,7 @@ use crate::{BlobId, Peer};
 
 /// With fewer, a lost node's work would fall on only a few others.
 const SETS_PER_WRITER: u32 = 4;
-/// The same for every writer, so that each node gets as many of their copies. The first set has a writer's next two
-/// nodes, which are the likeliest to share its rack.
+/// The same for every writer, so that each node gets as many of their copies. Any of the sets would do.
 pub(crate) const SET_OF_SERIES: u32 = 3;
 
 /// A node that names no zone is taken to fail alone.

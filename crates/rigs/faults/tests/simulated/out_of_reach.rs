@@ -5,14 +5,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use reqpath_faults::simulated::{Rig, SECOND, Scenario, Server};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{WARM, lasting, survive_with};
 
 /// Returns the reasons that traces were given.
 fn pause_half_for(pause: Duration, seed: u64) -> BTreeSet<String> {
-    let wait = async |_: &Rig| {
-        sleep(pause).await;
+    let wait = async |rig: &Rig| {
+        let resumes_at = Instant::now() + pause;
+        sleep(6 * SECOND).await;
+        let status = rig.cluster.leader().context("no leader")?.partial_status().await?;
+        ensure!(status.storage.blobs_unreachable > 0, "all blobs are in reach");
+        sleep_until(resumes_at).await;
         Ok(())
     };
     pause_half_while(wait, pause, seed)
