@@ -84,7 +84,7 @@ Samples of the relay's stacks, single runs, in µs a call. The programs that wal
 | Netty, `sendAsync` | 29.3 | 24.2 | |
 
 A read of user memory costs about 45 ns whatever its size, and a walk makes one for each field. **One read of 64 bytes for each object was built and taken back** ("Read each object of a walk once"), with a place for each thread.
-Linux 6.1's verifier gave up at a million steps, and with no branches in the step its stack was 32 bytes too large. A version with one list of places and no class on the stack passed 6.12, but was not run to its end on 6.1.
+Linux 6.1's verifier gave up at a million steps, and with no branches in the step its stack was 32 bytes too large. A version with one list of places and no class on the stack passed both verifiers, but broke .NET. It was not kept.
 What stays is a stage's dependent before its function, Puma's gain, and on .NET no read at address zero, whose faults took 2.4 µs a call.
 
 ## The trace id
