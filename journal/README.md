@@ -236,6 +236,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [A line of work that was not released, and why](held-back.md)
 - [The flow goes first, and the cheap matcher goes](matcher-first-engine.md)
 - [A flow that begins badly, and what the flow's cost is made of](matcher-recovery.md)
+- [Less work in the flow, and a cold crowd's endless run](flow-cost.md): only its fix of the endless run is in the product
 - [Claims on undecided calls, in place of three caps](matcher-claims.md)
 - [Ratings and thread ids, once the flow leads](matcher-ratings.md)
 - [Are sure links and traces right?](sure-and-right.md)

@@ -133,7 +133,9 @@ impl Contest {
     }
 
     fn is_challenge_due(&mut self, window: &Window, round: Round) -> bool {
+        let is_lost = self.flow_leads && self.flow.as_ref().is_some_and(|flow| flow.is_lost_in_runs());
         let leader = Leader {
+            is_lost,
             accuracy: self.expected_accuracy(),
             calls: window.tally.linked_calls + window.tally.lone_calls,
             is_searching: !self.flow_leads && !self.search.is_routine(),
@@ -141,7 +143,7 @@ impl Contest {
             has_full_pool: !self.flow_leads && self.search.belief.has_full_pool(),
             has_evidence: self.flow_leads && self.has_evidence(VALUED_SHARE_KEPT_MIN),
         };
-        self.schedule.is_due(leader, round) && !self.is_fixed && !self.needs_flow()
+        self.schedule.is_due(leader, round) && !self.is_fixed && (is_lost || !self.needs_flow())
     }
 
     fn needs_flow(&self) -> bool {
