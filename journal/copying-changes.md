@@ -76,3 +76,7 @@ Taking turns by a blob's number put every second blob on two sets only, once a s
 | Messages; segments; repair after the leader's loss; receipts | | 67; 54; 5; 4 |
 
 Messages are now the largest part. By counting their fields, numbering the peers would save 3 bytes and shorter serial numbers 2. Neither was built.
+
+With zstd over the changes, three runs of `ba345d30` on seeds 7431 to 7433 took 186, 182 and 182 bytes. They include 1.7 for segments' timings, which came meanwhile.
+**No gain in CPU shows.** The run on seed 7421 did 64,400 spans per CPU second, within the 60,900 to 68,200 of before, and the later three ran on a starved machine.
+Two of those had 81 and 232 late traces, which were not traced. Older models after the leader's loss, and its log objects being on only two nodes, have not been ruled out.

@@ -101,3 +101,32 @@ For up to 1.7 s after a cut heals, an export or the status can answer with `Reqp
 
 The fault simulation then found one wrong reason. After an outage with a leap of a day, a call kept its earlier date, and was sealed apart and forgotten. Its request was dated after the leap, and said `caller_missing`.
 A span from before a view whose horizon was over two minutes behind now denies no call.
+
+## Against the first version
+
+`marrowgate` must run at twice the speed of `d71c34b`. **`297947ff` runs at 1.03 to 1.16 times.** They ran in turn on a quiet 32-core machine, with `bench --scale 0.3 --seconds 40 --prompt-agents --after 20` on seeds 7411 to 7413:
+
+| | `d71c34b` | `297947ff` |
+| --- | --- | --- |
+| Spans per CPU second | 66,400; 75,600; 80,500 | 76,600; 78,000; 82,800 |
+| Links right | 98.2; 98.3; 98.2% | 98.4; 98.5; 98.5% |
+| Time to final, p50 | 1.15; 1.16; 1.13 s | 0.97; 0.99; 0.98 s |
+| Time to final, p99 | 1.7; 1.8; 1.5 s | 2.9; 1.6; 2.3 s |
+
+In a small run its traces of under 16 spans were assembled 370 ms after their end, at the median, and those of 32 to 63 spans after 674 ms. That fits some matcher's holding a fragment for one more batch. A commit adds 150 ms.
+
+## What is left outside linking
+
+Shares of 6,006 unwound stacks of `297947ff`, on two nodes with 93,000 spans a second each. Linking had about half. Times are those shares of the run's 12.8 µs, on a crowded machine. Floors are estimates, for rows of 64 bytes and about 50 instructions a value.
+
+| Stage | Share | ns a span | Floor |
+| --- | --- | --- | --- |
+| Accepting, joining, gathering and sealing | 12.3% | 1,570 | 150 |
+| Sockets, files and stage loops | 11.2% | 1,430 | 200 |
+| Rows, segments and roll-ups | 9.8% | 1,250 | 175 |
+| Queries and watching | 8.1% | 1,040 | 100 |
+| Decoding batches, and checking them | 2.5 and 1.5% | 510 | 35 |
+| Consensus | 2.8% | 350 | 100 |
+| Saving models and checkpoints | 1.9% | 240 | 10 |
+
+Decoding each batch only once would save the check's 1.5% at most. [Skeletons](commits-from-rows.md) would save under 1%. Neither was built.
