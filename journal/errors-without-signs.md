@@ -71,11 +71,12 @@ Undecided calls are the dearest rule: without it 66% of real Go's traces would b
 
 ## Work after a timeout
 
-`score` held against a trace the callee's work after its call had timed out. That is another trace with its own confidence, which was not judged at all. Now each answers for its own spans. The later one counts among the sure traces, but not in the calibration error.
+`score` held against a trace the callee's work after its call had timed out. That is another trace with its own confidence, which was not judged at all. Now each answers for its own spans.
 The slow database's traces were 3.8 points too high by the old count, and are 0.3 by the new.
 
 The old count had also hidden that a storm's traces are rated too low: `production`'s error went from 6.8 to 8.8 with the later traces counted, over its bound of 8.1. Multiplying the two confidences, as the tree does, was worse: 8.3 against 7.8 with evidence.
-No bound was moved. The limit on unwanted calls' doubt paid for most of it, and little room is left.
+The limit on unwanted calls' doubt paid for most of it. The later traces were also taken out of the calibration for a while, which a second reader found to be a looser check: no rating of theirs under 0.9 was judged.
+They are counted again, and no bound was moved. `production`'s error is then 8.02, so almost no room is left.
 
 ## Sure and exact traces
 
