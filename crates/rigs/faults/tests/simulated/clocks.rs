@@ -7,7 +7,7 @@ use futures::future::join_all;
 use reqpath_catalog::State;
 use reqpath_faults::simulated::{Fault, InjectedFault, Rig, SECOND, Scenario, Server};
 use reqpath_faults::{Reader, Verdict};
-use reqpath_records::SECOND_NS;
+use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use tokio::time::sleep;
 
 use crate::{WARM, closing_ledger, prompt, survive_with};
@@ -148,6 +148,23 @@ fn clocks_that_are_set_back_beside_late_agents_hide_no_lateness() {
     });
 }
 
+/// Whether any node withheld traces in that time. While one does, its backlog must reach back to their commit.
+async fn watch_withheld(rig: &Rig, committed_ns: i64, time: Duration) -> Result<bool> {
+    let mut was_withheld = false;
+    for _ in 0..100 {
+        sleep(time / 100).await;
+        for catalog in rig.cluster.servers.iter().filter_map(Server::catalog) {
+            let withholding =
+                |state: &State| (!state.has_shown_all_before(0)).then(|| state.draft_status(&[], None, 0).status);
+            let Some(status) = catalog.read(withholding) else { continue };
+            let (backlog_ms, age_ms) = (status.backlog_ms as i64, (status.now_ns - committed_ns) / MILLISECOND_NS);
+            ensure!(backlog_ms >= age_ms, "a backlog of {backlog_ms} ms hides a trace that is {age_ms} ms old");
+            was_withheld = true;
+        }
+    }
+    Ok(was_withheld)
+}
+
 /// Seed 116 found such a trace shown with a stamp that lay in the future.
 #[test]
 fn a_trace_that_was_committed_but_not_shown_waits_until_its_stamp_makes_it_late() {
@@ -158,13 +175,16 @@ fn a_trace_that_was_committed_but_not_shown_waits_until_its_stamp_makes_it_late(
             while !leader.read(|state| state.segments.has_unpublished()) {
                 sleep(SECOND / 1000).await;
             }
+            let committed_ns = leader.read(|state| state.draft_status(&[], None, 0).status.now_ns);
             stop_all(rig, Server::lose_power, outage_s * SECOND, back_s * SECOND_NS).await;
-            sleep(3 * SECOND).await;
+            ensure!(watch_withheld(rig, committed_ns, 3 * SECOND).await?, "nothing was withheld");
             let stamp_ns = |state: &State| state.segments.visible().map(|segment| segment.sealed_ns.max).max();
             ensure!(rig.cluster.any().catalog().unwrap().read(stamp_ns) <= Some(rig.world.now_ns()));
-            sleep(3 * SECOND).await;
+            let is_withheld = watch_withheld(rig, committed_ns, 3 * SECOND).await?;
+            // After the long outage, agents tell the time. The stamp is then due, and the trace is shown.
+            ensure!(is_withheld == (outage_s < 10), "withheld after 3 s: {is_withheld}");
             let backlog_ms = rig.cluster.any().partial_status().await?.backlog_ms;
-            ensure!(backlog_ms > 6000, "a backlog of {backlog_ms} ms does not tell of it");
+            ensure!(!is_withheld || backlog_ms > 6000, "a backlog of {backlog_ms} ms does not tell of it");
             Ok(())
         });
     }
