@@ -7,15 +7,19 @@
 //! Chance also feeds some bands. So a kind is believed only as far as its bands have foretold the calls better than the other
 //! candidates did. Under chance alone those odds are a martingale, and seldom rise far above their prior.
 
+use std::f32::consts::LN_2;
 use std::hash::Hash;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
+use crate::approximate::{exp, ln};
 use crate::share::Share;
 
 /// How many bands of each width make an octave of lags.
 const BANDS_PER_OCTAVE: [f32; 6] = [0.5, 2.0, 8.0, 32.0, 256.0, 2048.0];
+/// The width of each, over its least lag.
+const WIDTHS: [f32; 6] = [3.0, 0.414_214, 0.090_508, 0.021_897, 2.711_28e-3, 3.385_08e-4];
 /// No lag repeats more exactly than this.
 const WIDTH_NS_MIN: f32 = 4e4;
 /// A band that chance fills with more events than this says nothing.
@@ -53,7 +57,7 @@ pub struct Prior {
 impl Prior {
     fn share_of_octave(&self, lag_ns: i64) -> f32 {
         let range = self.lags_ns.iter().find(|(lags_ns, _)| lags_ns.contains(&lag_ns));
-        range.map_or(0.0, |(lags_ns, share)| share / (lags_ns.end as f32 / lags_ns.start as f32).log2())
+        range.map_or(0.0, |(lags_ns, share)| share * LN_2 / ln(lags_ns.end as f32 / lags_ns.start as f32))
     }
 }
 
@@ -78,12 +82,12 @@ impl<K> Anchor<K> {
         let of_octave = prior.share_of_octave(self.lag_ns) / levels as f32;
         (0..).zip(BANDS_PER_OCTAVE).take(if of_octave > 0.0 { levels } else { 0 }).filter_map(
             move |(level, per_octave)| {
-                let place = (octave * f64::from(per_octave)).floor();
-                let width_ns = (place / f64::from(per_octave)).exp2() as f32 * (per_octave.recip().exp2() - 1.0);
+                let place = (octave * f64::from(per_octave)) as i32;
+                let width_ns = exp(LN_2 * place as f32 / per_octave) * WIDTHS[usize::from(level)];
                 let by_rhythm = self.beat_ns.map_or(0.0, |beat_ns| TIMER_MARGIN * width_ns / beat_ns);
                 let chance = by_rhythm.max(self.per_ns * width_ns);
                 (chance < CROWD_MAX).then_some((
-                    (level, place as i32),
+                    (level, place),
                     self.per_ns * width_ns > prior.sharp_chance_max,
                     of_octave / per_octave,
                     chance,

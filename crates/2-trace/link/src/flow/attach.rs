@@ -158,7 +158,7 @@ impl Flow {
         node.is_unprompted = !is_named
             && self.rater.backlog > WAITING_SHARE_MIN * self.open_requests as f32
             && self.waits.quiet_ns(node.at_ns) > PROMPT_GAPS_MAX * self.model.plans.pace.typical_ns;
-        let is_drawn = (id as u32).wrapping_mul(0x85eb_ca6b) >> 30 == 0;
+        let is_drawn = id.wrapping_mul(0x85eb_ca6b) >> 30 == 0;
         node.teaches = is_drawn || classes[node.class].lessons < if is_named { MATURE_NAMED } else { MATURE };
         self.evidence.note_thread(&mut node);
         self.evidence.weigh_clues(graph, &classes[node.class], &mut node);
@@ -192,7 +192,7 @@ impl Flow {
             let unkept = if to.clues.request == NONE { source.count - f32::from(source.rank > least) } else { 0.0 };
             for step in &mut sources.moves[source.moves.clone()] {
                 let mass = step.rank * source.factor * source.offer;
-                step.arc.weight *= source.factor;
+                step.arc.weight *= source.factor / (source.by_lag * source.in_packet);
                 step.draft = (mass * source.count >= MOVE_SHARE_MIN * total).then(|| {
                     if to.message == Message::Response {
                         return drafts.add(0, to.gate, mass, 0.0);
@@ -257,6 +257,7 @@ impl Flow {
                 mass,
                 open: 1.0,
                 inflow: draft.inflow + leak * mass,
+                guess: node.guess,
                 ..Stance::default()
             });
             node.stances += 1;

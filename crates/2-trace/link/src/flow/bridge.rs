@@ -58,17 +58,21 @@ impl Flow {
         let (graph, model, mut best) = (&self.graph, &mut self.model, None);
         let to = &graph.nodes[id];
         let output = model.classes.output(to.class, to.clues.naming);
-        let around = model.lag.around(graph, id, to.class, to.sent.inputs);
-        let is_new = |from: &NodeId| {
-            *from < id && graph.nodes.has(*from) && graph.edges_of(to, PAST).all(|it| it.1.ends[PAST] != *from)
+        let mut around = None;
+        let is_new = |&from: &NodeId| {
+            from < id
+                && graph.nodes.has(from)
+                && graph.labels[from][PAST].of(request) > HOLDER_MIN
+                && graph.edges_of(to, PAST).all(|it| it.1.ends[PAST] != from)
         };
         for from in graph.list(graph.requests[request].holders).take(HOLDERS_TRIED).filter(is_new) {
+            let around = around.get_or_insert_with(|| model.lag.around(graph, id, to.class, to.sent.inputs));
             let source = &graph.nodes[from];
             for label in graph.labels[from][PAST].iter().filter(|it| it.request == request && it.weight > HOLDER_MIN) {
                 let (stance, worth) = (graph.stance(source, label.stance), label.weight / source.standing.total);
                 let reaction = Reaction::of(graph, &mut model.plans, from, stance, to.at_ns, &output);
                 let reaction = reaction.in_queue(to, &[], &model.plans);
-                let worth = worth * model.lag.factor(model.lag.evidence(&around, reaction.served_input()));
+                let worth = worth * model.lag.factor(model.lag.evidence(around, reaction.served_input()));
                 if worth * reaction.arc.weight * FACTOR_MAX <= best_bid {
                     continue;
                 }

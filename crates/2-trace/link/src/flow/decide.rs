@@ -12,7 +12,7 @@ use crate::window::Window;
 
 /// An open request's calls are decided once it is this old, or this many nodes have come since.
 const HELD_NS_MAX: i64 = 20 * SECOND_NS;
-const HELD_NODES_MAX: usize = 1 << 17;
+const HELD_NODES_MAX: NodeId = 1 << 17;
 /// A call that nobody wants waits this long for an open request that turns out to need it.
 const PATIENCE_NS: i64 = 6 * SECOND_NS;
 /// A request that believes less in a call does not get it.
@@ -30,7 +30,7 @@ impl Flow {
     pub(super) fn decide(&mut self, window: &mut Window, horizon: Horizon) {
         let nodes = self.graph.attached();
         let old = nodes.clone().take_while(|&id| self.graph.nodes[id].at_ns < self.graph.now_ns - HELD_NS_MAX).count();
-        let first_young = (nodes.start + old).max(nodes.end.saturating_sub(HELD_NODES_MAX));
+        let first_young = (nodes.start + old as NodeId).max(nodes.end.saturating_sub(HELD_NODES_MAX));
         let due = Vec::from_iter(self.staying.iter().copied().filter(|&id| self.is_due(id, first_young, horizon)));
         let mut links = Vec::from_iter(self.undecided_calls.iter().filter_map(|&call| {
             let (owner, belief) = self.taker(&self.graph.nodes[call]).filter(|it| due.binary_search(&it.0).is_ok())?;

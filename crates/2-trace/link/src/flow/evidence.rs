@@ -6,7 +6,7 @@ use reqpath_records::Span;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::classes::{MEMORY_OUTPUTS, Traits};
-use super::graph::{Clues, Graph, Message, Node, NodeId, PAST, Request};
+use super::graph::{Clues, Graph, Message, Node, NodeId, PAST, RequestId};
 use super::names::Names;
 use super::plans::{Class, Method};
 use super::ring::NONE;
@@ -137,11 +137,10 @@ impl Evidence {
         factor
     }
 
-    /// What its thread says of a call's being this request's.
+    /// The weight of a request that came on another thread than this one, which sent a call.
     #[inline]
-    pub fn fit(&self, request: &Request, call: &Node) -> f32 {
-        let differs = call.clues.thread != 0 && request.thread != 0 && call.clues.thread != request.thread;
-        if differs && self.same_thread[0].leaning_on(1.0, 1.0) > 0.91 { OTHER_THREAD } else { 1.0 }
+    pub fn other_threads_fit(&self, thread: u32) -> f32 {
+        if thread != 0 && self.same_thread[0].leaning_on(1.0, 1.0) > 0.91 { OTHER_THREAD } else { 1.0 }
     }
 
     pub fn learn_threads(&mut self, from: &Node, to: &Node, belief: f32) {
@@ -184,7 +183,7 @@ fn sort_of(from: &Node, to: &Node) -> usize {
 }
 
 /// The request that used an output's connection last, if it is still open beside others.
-fn last_user(graph: &Graph, node: &Node) -> Option<usize> {
+fn last_user(graph: &Graph, node: &Node) -> Option<RequestId> {
     let request = graph.nodes.get(node.clues.reuses).filter(|_| node.guess < 1.0 && node.turn.is_none())?.chain;
     graph.requests.get(request).is_some_and(|it| !it.is_over).then_some(request)
 }

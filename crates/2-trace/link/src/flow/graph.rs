@@ -9,7 +9,7 @@ use super::labels::Labels;
 use super::observed::Observation;
 use super::plans::{Class, ClassSet, Method, StateId, Trigger};
 use super::pools::Turn;
-use super::ring::{Id, NONE, Ring};
+use super::ring::{ID_MAX, Id, NONE, Ring};
 use crate::share::Share;
 use crate::window::Slot;
 
@@ -148,6 +148,8 @@ pub struct Node {
     pub chain: RequestId,
     /// The input that it likely answers, or zero.
     pub input: u32,
+    /// The digest of the surroundings by which its edges were last weighed, or zero.
+    pub surroundings: u32,
     /// A bit for each request, modulo 32, to which a bridge has been tried.
     pub bridged: u32,
     /// Whether it is learned from, and how much it says about plans: little in a crowd.
@@ -179,7 +181,7 @@ pub struct Node {
 impl Node {
     #[inline]
     pub fn stance_ids(&self) -> Range<Id> {
-        self.first_stance..self.first_stance + usize::from(self.stances)
+        self.first_stance..self.first_stance + Id::from(self.stances)
     }
 
     #[inline]
@@ -202,13 +204,17 @@ pub struct Stance {
     pub open: f32,
     /// The weight of having no predecessor among the edges.
     pub inflow: f32,
+    /// Its node's.
+    pub guess: f32,
 }
 
-/// That an output is the next of the same request after another node.
+/// That an output is the next of the same request after another node. It is one cache line, and propagation needs nothing of its nodes.
 #[derive(Clone, Copy, Default)]
+#[repr(align(64))]
 pub struct Edge {
-    /// By side: its node there.
+    /// By side: its node there, and that one's first stance.
     pub ends: [NodeId; 2],
+    pub first_stances: [Id; 2],
     /// By the side of a node that it is on: that node's next edge, and one over the weight of the alternatives at the far end.
     pub next: [EdgeId; 2],
     pub messages: [f32; 2],
@@ -217,17 +223,29 @@ pub struct Edge {
     pub belief: f32,
     /// Its weight, times the agreement of the labels at its ends.
     pub flow: f32,
-    /// The input that triggers it, or zero; and the factor in its arcs for how that fits its neighbours' inputs.
+    /// The input that triggers it, or zero; and the factor for how that fits its neighbours' inputs.
     pub input: u32,
     pub lag: f32,
-    /// By side: the factor in its arcs from the next call in its packet.
+    /// By side: the factor from the next call in its packet.
     pub in_packet: [f32; 2],
 }
 
 impl Edge {
     #[inline]
     pub fn arc_ids(&self) -> Range<Id> {
-        self.first_arc..self.first_arc + usize::from(self.arcs)
+        self.first_arc..self.first_arc + Id::from(self.arcs)
+    }
+
+    /// What its arcs' weights are to be multiplied by.
+    #[inline]
+    pub fn factor(&self) -> f32 {
+        self.lag * self.in_packet[PAST] * self.in_packet[FUTURE]
+    }
+
+    /// Of an arc's end.
+    #[inline]
+    pub fn stance_id(&self, arc: Arc, side: usize) -> Id {
+        self.first_stances[side] + Id::from(arc.stances[side])
     }
 }
 
@@ -309,6 +327,12 @@ impl Graph {
         Graph { nodes: Ring::from(first), labels: Ring::from(first), stale: Ring::from(first), ..Graph::default() }
     }
 
+    pub fn is_out_of_ids(&self) -> bool {
+        [self.nodes.next_id(), self.stances.next_id(), self.arcs.next_id(), self.gates.next_id(), self.cells.next_id()]
+            .iter()
+            .any(|&id| id > ID_MAX)
+    }
+
     /// The nodes that have been given their edges.
     #[inline]
     pub fn attached(&self) -> Range<NodeId> {
@@ -317,21 +341,35 @@ impl Graph {
 
     #[inline]
     pub fn stance(&self, node: &Node, place: impl Into<usize>) -> &Stance {
-        &self.stances[node.first_stance + place.into()]
+        &self.stances[node.first_stance + place.into() as Id]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn edges_of(&self, node: &Node, side: usize) -> impl Iterator<Item = (EdgeId, &Edge)> + Clone + use<'_> {
-        let edge = |id: EdgeId| (id != NONE).then(|| (id, &self.edges[id]));
-        successors(edge(node.edges[side]), move |(_, last)| edge(last.next[side]))
-            .filter(move |(_, edge)| side == FUTURE || self.nodes.has(edge.ends[PAST]))
+        let (mut next, first) = (node.edges[side], self.nodes.ids().start);
+        std::iter::from_fn(move || {
+            while next != NONE {
+                let (id, edge) = (next, &self.edges[next]);
+                next = edge.next[side];
+                if side == FUTURE || edge.ends[PAST] >= first {
+                    return Some((id, edge));
+                }
+            }
+            None
+        })
     }
 
     /// Its arcs are those from its first on.
+    #[inline(always)]
     pub fn add_edge(&mut self, edge: Edge) {
         let (id, arcs) = (self.edges.next_id(), (self.arcs.next_id() - edge.first_arc) as u8);
-        let next = [PAST, FUTURE].map(|side| std::mem::replace(&mut self.nodes[edge.ends[1 - side]].edges[side], id));
-        self.edges.push(Edge { next, arcs, ..edge });
+        let mut enter = |side: usize| {
+            let node = &mut self.nodes[edge.ends[side]];
+            (node.first_stance, std::mem::replace(&mut node.edges[1 - side], id))
+        };
+        let (source, target) = (enter(PAST), enter(FUTURE));
+        let (first_stances, next) = ([source.0, target.0], [target.1, source.1]);
+        self.edges.push(Edge { next, arcs, first_stances, ..edge });
     }
 
     pub fn list(&self, head: ListId) -> impl Iterator<Item = Id> {

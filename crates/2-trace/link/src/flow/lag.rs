@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use super::coarse;
 use super::graph::{FUTURE, Graph, NodeId, PAST};
 use super::plans::Class;
+use crate::approximate::{exp, ln};
 
 /// On each side, and among how many nodes they are sought.
 const NEIGHBOURS: usize = 3;
-const LAG_REACH: usize = 12;
+const LAG_REACH: NodeId = 12;
 /// The last counts from the newest input.
 const PARTS: usize = NEIGHBOURS + 1;
 /// Of how far behind a neighbour is.
@@ -45,10 +46,12 @@ pub fn answered_input(edges: impl Iterator<Item = (u32, f32)>) -> u32 {
 }
 
 /// Two bins an octave for each sign.
-#[inline]
-fn bin(offset: i32) -> usize {
-    let distance = (((offset as f32).abs() + 1.0).to_bits() - 1f32.to_bits()) >> 22;
-    (distance as usize).min(DISTANCES - 1) + if offset < 0 { DISTANCES } else { 0 }
+#[inline(always)]
+fn bin(offset: i32) -> u32 {
+    const FAR: f32 = f32::from_bits(1f32.to_bits() + ((DISTANCES as u32 - 1) << 22));
+    let distance = (offset as f32).abs() + 1.0;
+    let bits = if distance < FAR { distance } else { FAR }.to_bits();
+    ((bits - 1f32.to_bits()) >> 22) + (offset as u32 >> 31) * DISTANCES as u32
 }
 
 fn width(bin: usize) -> f32 {
@@ -110,6 +113,9 @@ struct Side {
     /// The input that each part counts from, and its kernel.
     inputs: [u32; PARTS],
     kernels: [u8; PARTS],
+    /// The input that it counts from if the output takes that one.
+    exchanged: [u32; PARTS],
+    /// Each over its kernel's total.
     shares: [f32; PARTS],
     unaided: f32,
     level: Option<usize>,
@@ -121,22 +127,31 @@ pub struct Surroundings {
     sides: [Side; 2],
     class: usize,
     newest: u32,
-    own: u32,
+    /// The power of the product of the sides' ratios.
+    power: f32,
 }
 
 impl Surroundings {
+    /// Differs if a neighbour has turned to another input. It is never zero.
+    #[inline]
+    pub fn digest(&self) -> u32 {
+        let inputs = self.sides.iter().flat_map(|side| side.inputs).chain([self.sides[PAST].exchanged[0]]);
+        inputs.fold(0, |hash: u32, input| (hash.rotate_left(5) ^ input).wrapping_mul(0x9e37_79b1)) | 1
+    }
+
     #[inline]
     fn bin_behind(&self, input: u32) -> usize {
-        bin(self.newest.wrapping_sub(input) as i32 & i32::MAX)
+        bin(self.newest.wrapping_sub(input) as i32 & i32::MAX) as usize
     }
 
     /// A neighbour that lost its input to this output would take this one's in exchange.
-    #[inline]
-    fn bins(&self, side: &Side, input: u32) -> [usize; PARTS] {
-        std::array::from_fn(|part| {
-            let is_taken = side.inputs[part] == input && part < NEIGHBOURS && self.own != 0;
-            bin(input.wrapping_sub(if is_taken { self.own } else { side.inputs[part] }) as i32)
-        })
+    #[inline(always)]
+    fn bins(&self, side: &Side, input: u32) -> [u32; PARTS] {
+        let mut bins = [0; PARTS];
+        for ((bin_of_part, from), exchanged) in bins.iter_mut().zip(side.inputs).zip(side.exchanged) {
+            *bin_of_part = bin(input.wrapping_sub(if from == input { exchanged } else { from }) as i32);
+        }
+        bins
     }
 }
 
@@ -170,8 +185,13 @@ impl Lag {
         }
         let before = (id.saturating_sub(LAG_REACH).max(held.start)..id).rev();
         let after = id + 1..held.end.min(id + 1 + LAG_REACH);
-        let sides = [self.side(graph, before, PAST, class, newest), self.side(graph, after, FUTURE, class, newest)];
-        Surroundings { sides, class, newest, own: graph.nodes[id].input }
+        let mut sides = [self.side(graph, before, PAST, class, newest), self.side(graph, after, FUTURE, class, newest)];
+        for (side, own) in sides.iter_mut().zip([graph.nodes[id].input; 2]) {
+            side.exchanged = if own == 0 { side.inputs } else { [own, own, own, newest] };
+        }
+        // The two sides say much the same, unless the order is strict.
+        let power = if sides.iter().all(|side| side.level.is_some()) { self.trust.midpoint(1.0) } else { 1.0 };
+        Surroundings { sides, class, newest, power }
     }
 
     #[inline]
@@ -189,38 +209,45 @@ impl Lag {
         let mut counts = self.habits[class].parts[way][level];
         counts[count..NEIGHBOURS].fill(0.0);
         let per_count = counts.iter().sum::<f32>().recip();
-        side.shares = std::array::from_fn(|part| counts[part] * per_count);
+        side.shares = std::array::from_fn(|part| {
+            counts[part] * per_count * self.kernels[usize::from(side.kernels[part])].per_total
+        });
         side.unaided = (counts[PARTS] * per_count).max(UNAIDED_MIN);
         side
     }
 
-    #[inline]
+    #[inline(always)]
     fn parts(&self, around: &Surroundings, side: &Side, input: u32) -> [f32; PARTS] {
         let bins = around.bins(side, input);
-        std::array::from_fn(|part| side.shares[part] * self.kernels[usize::from(side.kernels[part])].chance(bins[part]))
+        std::array::from_fn(|part| {
+            side.shares[part]
+                * self.kernels[usize::from(side.kernels[part])].counts[bins[part] as usize % (2 * DISTANCES)]
+        })
     }
 
     /// The logarithm of how much likelier the neighbours make it that the output answers this input.
-    #[inline]
+    #[inline(always)]
     pub fn evidence(&self, around: &Surroundings, input: u32) -> f32 {
         if input == 0 {
             return 0.0;
         }
         let per_usual = self.habits[around.class].behind.chance(around.bin_behind(input)).recip();
-        let ratio = |side: &Side| side.unaided + per_usual * self.parts(around, side, input).iter().sum::<f32>();
-        match &around.sides {
-            [Side { level: None, .. }, Side { level: None, .. }] => 0.0,
-            [side, Side { level: None, .. }] | [Side { level: None, .. }, side] => ratio(side).min(RATIO_MAX).ln(),
-            // The two sides say much the same, unless the order is strict.
-            [before, after] => {
-                self.trust.midpoint(1.0) * (ratio(before).min(RATIO_MAX) * ratio(after).min(RATIO_MAX)).ln()
-            }
+        let mut product = 1.0;
+        for side in around.sides.iter().filter(|side| side.level.is_some()) {
+            let [a, b, c, d] = self.parts(around, side, input);
+            let ratio = side.unaided + per_usual * ((a + b) + (c + d));
+            product *= if ratio < RATIO_MAX { ratio } else { RATIO_MAX };
         }
+        around.power * ln(product)
     }
 
-    #[inline]
+    pub fn is_trusted(&self) -> bool {
+        self.trust > 0.0
+    }
+
+    #[inline(always)]
     pub fn factor(&self, evidence: f32) -> f32 {
-        if self.trust * evidence == 0.0 { 1.0 } else { (self.trust * evidence).exp() }
+        exp(self.trust * evidence)
     }
 
     /// From how much more evidence there was for an output's believed input than for its foreseen one.
@@ -242,7 +269,7 @@ impl Lag {
             counts[PARTS] += scale * side.unaided * usual;
             for part in (0..PARTS).filter(|&part| parts[part] > 0.0) {
                 counts[part] += scale * parts[part];
-                self.kernels[usize::from(side.kernels[part])].add(bins[part], scale * parts[part]);
+                self.kernels[usize::from(side.kernels[part])].add(bins[part] as usize, scale * parts[part]);
             }
         }
     }

@@ -59,7 +59,7 @@ impl Forecast {
 
 /// From zero to one, by a hash.
 fn rng(node: NodeId) -> f32 {
-    ((node as u32).wrapping_mul(0x9e37_79b1) >> 8) as f32 / (1 << 24) as f32
+    (node.wrapping_mul(0x9e37_79b1) >> 8) as f32 / (1 << 24) as f32
 }
 
 fn draw<T>(mut items: impl Iterator<Item = (T, f32)> + Clone, rng: f32) -> Option<T> {

@@ -1,13 +1,14 @@
 //! Takes the signs of a request from the chain that its links make.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::Flow;
 use super::decide::Link;
-use super::graph::{Edge, FUTURE, Graph, NodeId, PAST, RequestId};
+use super::graph::{Edge, EdgeId, FUTURE, Graph, NodeId, PAST, RequestId};
 use super::rating::Record;
 use super::ring::NONE;
 use super::signs::{LinkSigns, RequestSigns, WholeSigns};
+use crate::approximate::ln;
 use crate::rating::{log_count, log_odds_against, log_share};
 
 const CONTESTED_MAX: f32 = 3.0;
@@ -46,20 +47,33 @@ impl Graph {
     }
 
     fn weight_of(&self, edge: &Edge) -> f32 {
-        edge.arc_ids().map(|arc| self.arcs[arc].weight).fold(1e-15, f32::max)
+        (edge.factor() * edge.arc_ids().map(|arc| self.arcs[arc].weight).fold(0.0, f32::max)).max(1e-15)
     }
 
-    fn crossings(&self, own: &Edge, request: RequestId, joint: usize) -> impl Iterator<Item = Crossing> {
-        let [from, to] = own.ends.map(|id| &self.nodes[id]);
-        let owner = |edge: &Edge, side: usize| self.nodes[edge.ends[side]].owner().0;
-        self.edges_of(to, PAST).filter_map(move |(_, inward)| {
-            let rival = Some(owner(inward, PAST)).filter(|rival| ![NONE, request].contains(rival))?;
-            let mut outwards = self.edges_of(from, FUTURE).map(|it| it.1).filter(|edge| owner(edge, FUTURE) == rival);
-            let (outward, theirs) =
-                outwards.find_map(|it| Some((it, self.edge_between(inward.ends[PAST], it.ends[FUTURE])?)))?;
-            let [a, b, c, d] = [inward, own, outward, theirs].map(|edge| self.weight_of(edge));
-            Some(Crossing { joint, rival, odds: (a / b * c / d).min(1e3) })
-        })
+    /// `outwards` is a buffer.
+    fn add_crossings(
+        &self,
+        own: &Edge,
+        (request, joint): (RequestId, usize),
+        outwards: &mut Vec<(RequestId, EdgeId)>,
+        crossings: &mut Vec<Crossing>,
+    ) {
+        let (from, to) = (&self.nodes[own.ends[PAST]], &self.nodes[own.ends[FUTURE]]);
+        let rivals = |node, side: usize| {
+            let others = self.edges_of(node, side).filter(move |it| it.1.ends != own.ends);
+            let owned = others.map(move |(id, edge)| (self.nodes[edge.ends[side]].owner().0, id));
+            owned.filter(|it| it.0 != NONE && it.0 != request)
+        };
+        outwards.clear();
+        outwards.extend(rivals(from, FUTURE));
+        for (rival, inward) in rivals(to, PAST).take_while(|_| !outwards.is_empty()) {
+            let inward = &self.edges[inward];
+            let mut theirs = outwards.iter().filter(|it| it.0 == rival).map(|it| &self.edges[it.1]);
+            let pair = theirs.find_map(|it| Some((it, self.edge_between(inward.ends[PAST], it.ends[FUTURE])?)));
+            let Some((outward, theirs)) = pair else { continue };
+            let odds = self.weight_of(inward) / self.weight_of(own) * self.weight_of(outward) / self.weight_of(theirs);
+            crossings.push(Crossing { joint, rival, odds: odds.min(1e3) });
+        }
     }
 }
 
@@ -113,7 +127,7 @@ impl Flow {
         let is_seen =
             !links.is_empty() || !self.model.plans.makes_calls(request.method) || self.is_prompt(request.response);
         if self.is_observed() && is_covered && is_seen && calls().all(|call| call.is_anchor) {
-            if let Some(call) = calls().nth(id % links.len().max(1)) {
+            if let Some(call) = calls().nth(id as usize % links.len().max(1)) {
                 let edges = graph.edges_of(call, PAST).map(|(_, edge)| self.weakness(edge));
                 let weakness = edges.fold(WEAKNESS_RANGE.1, f32::min);
                 self.coverage.note_weakness(weakness);
@@ -125,7 +139,8 @@ impl Flow {
         let swaps = swaps(&crossings, links.len());
         let messages = calls().chain(graph.nodes.get(request.response));
         let exposures = exposures(&Vec::from_iter(messages.map(|it| (it.contested, it.clues.request == id))));
-        let inputs = FxHashSet::from_iter(joints.iter().map(|joint| joint.input));
+        let mut inputs = Vec::from_iter(joints.iter().map(|joint| joint.input));
+        inputs.sort_unstable();
         let of_links = Vec::from_iter(calls().zip(links).enumerate().map(|(place, (call, link))| LinkSigns {
             doubt: log_odds_against(link.belief),
             first_doubt: log_odds_against(if call.first_owner.0 == id { call.first_owner.1.max(0.2) } else { 0.1 }),
@@ -136,7 +151,7 @@ impl Flow {
             weakness: joints[place].weakness,
             next_weakness: joints[place + 1].weakness,
             own_ambiguity: log_share(call.ambiguity),
-            dead_end: f32::from(!inputs.contains(&graph.gates[call.gate].opened.inputs)),
+            dead_end: f32::from(inputs.binary_search(&graph.gates[call.gate].opened.inputs).is_err()),
             unnamed: f32::from(call.clues.request != id) - 0.5 * f32::from(call.clues.kin != NONE),
             pipelined: f32::from(call.is_pipelined),
             ..LinkSigns::default()
@@ -184,17 +199,17 @@ impl Flow {
 
     pub(super) fn weakness(&self, edge: &Edge) -> f32 {
         let interval_us = self.model.classes[self.graph.nodes[edge.ends[FUTURE]].class].interval_us;
-        (-(self.graph.weight_of(edge) * interval_us).ln()).clamp(WEAKNESS_RANGE.0, WEAKNESS_RANGE.1)
+        (-ln(self.graph.weight_of(edge) * interval_us)).clamp(WEAKNESS_RANGE.0, WEAKNESS_RANGE.1)
     }
 
     /// There is one more than there are links.
     fn joints(&self, id: RequestId, links: &[Link]) -> (Vec<Joint>, Vec<Crossing>) {
         let (graph, request, mut crossings) = (&self.graph, &self.graph.requests[id], Vec::new());
-        let calls = links.iter().map(|link| link.call);
+        let (calls, mut outwards) = (links.iter().map(|link| link.call), Vec::new());
         let pairs = [request.arrival].into_iter().chain(calls.clone()).zip(calls.chain([request.response]));
         let joint = |(place, (from, to))| {
             let Some(edge) = graph.edge_between(from, to) else { return BROKEN };
-            crossings.extend(graph.crossings(edge, id, place));
+            graph.add_crossings(edge, (id, place), &mut outwards, &mut crossings);
             Joint { doubt: 1.0 - edge.belief, weakness: self.weakness(edge), input: edge.input }
         };
         (pairs.enumerate().map(joint).collect(), crossings)

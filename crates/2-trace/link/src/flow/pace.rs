@@ -66,6 +66,12 @@ impl Pace {
         self.pipelined.leaning_on(0.0, 1.0)
     }
 
+    /// Whether enough calls share packets for that to change any weight.
+    #[inline]
+    pub fn defers(&self) -> bool {
+        self.pipelined.part > 1e-3
+    }
+
     /// The odds that a call's sibling waits in a buffer until the turn ends.
     #[inline]
     pub fn deferral(&self) -> f32 {

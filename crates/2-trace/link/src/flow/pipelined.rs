@@ -121,7 +121,6 @@ impl Graph {
                 let (factor, edge) = (neighbour.factor(graph, from, input), &mut graph.edges[edge]);
                 let change = factor / std::mem::replace(&mut edge.in_packet[side], factor);
                 edge.flow *= change;
-                edge.arc_ids().for_each(|arc| graph.arcs[arc].weight *= change);
             });
         }
         let next = if side == PAST { id + 1 } else { id - 1 };

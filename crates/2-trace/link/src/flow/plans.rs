@@ -247,13 +247,16 @@ pub struct Plans {
     /// The process's own come first.
     curves: Vec<Curve>,
     pub pace: Pace,
+    /// For the output and the method that were last asked about: the weight of a new step.
+    #[serde(skip)]
+    last_habit: (u64, Method, f32),
 }
 
 impl Default for Plans {
     fn default() -> Self {
         let curves = (0..ROWS * COLUMNS).map(|id| Curve::new(&PRIORS[id / COLUMNS])).collect();
         let (states, state_ids, steps, habits) = Default::default();
-        Plans { states, state_ids, steps, habits, curves, pace: Pace::default() }
+        Plans { states, state_ids, steps, habits, curves, pace: Pace::default(), last_habit: Default::default() }
     }
 }
 
@@ -310,13 +313,15 @@ impl Plans {
     }
 
     /// The chance that the next output has this trigger, and has not come by this bin.
-    #[inline]
+    #[inline(always)]
     pub fn waits(&self, id: StateId, trigger: Trigger, bin: u8) -> f32 {
         let (state, trigger) = (&self[id], trigger as usize);
         let survival = self.curves[state.curves[trigger] as usize].survival[usize::from(bin)];
-        let deferred = if trigger == 0 { 0.5 * self.pace.pipelined_share() } else { 0.0 };
-        (state.by_trigger[trigger] + state.priors[trigger]) * state.per_count[trigger] * survival
-            + deferred * self.curves[REACTION].survival[usize::from(bin)]
+        let waiting = (state.by_trigger[trigger] + state.priors[trigger]) * state.per_count[trigger] * survival;
+        if trigger != 0 || !self.pace.defers() {
+            return waiting;
+        }
+        waiting + 0.5 * self.pace.pipelined_share() * self.curves[REACTION].survival[usize::from(bin)]
     }
 
     /// The chance of a step, and that times the density of its gap and the odds of what it names.
@@ -326,7 +331,8 @@ impl Plans {
         let (chance, weights, curves) = (outlook.chances[trigger], outlook.weights[trigger], outlook.curves[trigger]);
         let deferred = outlook.deferred;
         let part = |part: usize| weights[part] * self.curves[curves[part] as usize].density_at(gap_ns);
-        let deferred = if trigger == 0 { deferred * self.curves[REACTION].density_at(gap_ns) } else { 0.0 };
+        let deferred =
+            if trigger == 0 && self.pace.defers() { deferred * self.curves[REACTION].density_at(gap_ns) } else { 0.0 };
         (chance, part(0) + part(1) + deferred)
     }
 
@@ -338,30 +344,29 @@ impl Plans {
         &self[id].outlook
     }
 
-    fn survey(&self, id: StateId, output: &Output) -> Outlook {
-        let (state, known) = (&self[id], self.steps.get(&(id, output.class)));
-        let (step, place) = (known.copied().unwrap_or_default(), state.place);
-        let [habit, all] = [output.class, START].map(|class| *self.habits.get(&(place.method, class)).unwrap_or(&0.0));
+    fn survey(&mut self, id: StateId, output: &Output) -> Outlook {
+        let method = self[id].place.method;
+        if (self.last_habit.0, self.last_habit.1) != (output.serial, method) {
+            let count = |class| *self.habits.get(&(method, class)).unwrap_or(&0.0);
+            let habit = (count(output.class) + 2.0 * output.share) / (count(START) + 2.0);
+            self.last_habit = (output.serial, method, habit + UNHABITUAL * output.share + NEW_CLASS / output.count);
+        }
+        let (state, new_step) = (&self[id], Step::default());
+        let (step, place) = (self.steps.get(&(id, output.class)).unwrap_or(&new_step), state.place);
         // A failure is expected to be passed on or retried before one has been seen.
         let is_reaction = place.failed && (set_of(FAILED_RESPONSE) | place.group) & set_of(output.class) != 0;
-        let novel = if is_reaction || place.prolongs_run(output.class) {
-            0.5
-        } else {
-            (habit + 2.0 * output.share) / (all + 2.0) + UNHABITUAL * output.share + NEW_CLASS / output.count
-        };
+        let novel = if is_reaction || place.prolongs_run(output.class) { 0.5 } else { self.last_habit.2 };
         let naming =
             (step.namings[output.naming] * output.naming_rarity + 1.0) / (step.namings.iter().sum::<f32>() + 1.0);
-        let new = |at: usize| (novel * state.per_count[at] + PIPELINED_NOVELTY * output.pipelining) * state.priors[at];
-        let parts = [0, 1, 2].map(|at| [new(at), step.by_trigger[at] * state.per_count[at]]);
         let column = usize::from(output.class < FIRST_CALL);
-        Outlook {
-            serial: output.serial,
-            deferred: self.pace.deferral() * parts[0][0] * naming,
-            next: step.next,
-            chances: parts.map(|[novel, known]| novel + known),
-            weights: parts.map(|parts| parts.map(|part| part * naming)),
-            curves: TRIGGERS.map(|it| [(COLUMNS * place.row(it) + column) as CurveId, step.curves[it as usize]]),
+        let mut outlook = Outlook { serial: output.serial, next: step.next, ..Outlook::default() };
+        for (at, trigger) in TRIGGERS.into_iter().enumerate() {
+            let new = (novel * state.per_count[at] + PIPELINED_NOVELTY * output.pipelining) * state.priors[at];
+            let known = step.by_trigger[at] * state.per_count[at];
+            (outlook.chances[at], outlook.weights[at]) = (new + known, [new * naming, known * naming]);
+            outlook.curves[at] = [(COLUMNS * place.row(trigger) + column) as CurveId, step.curves[at]];
         }
+        Outlook { deferred: self.pace.deferral() * outlook.weights[0][0], ..outlook }
     }
 
     /// Returns the state that the step leads to, and how often it has.

@@ -5,18 +5,18 @@
 
 use super::Flow;
 use super::gaps::bin;
-use super::graph::{Arc, Edge, FUTURE, Graph, Message, Node, NodeId, PAST, RequestId, Stance, Verdict};
-use super::labels::{Label, Labels, STANCES_MAX, Sum, Summand, TINY};
+use super::graph::{
+    Arc, Clues, Edge, EdgeId, FUTURE, Graph, Message, Node, NodeId, PAST, Request, RequestId, Stance, Verdict,
+};
+use super::labels::{Key, Label, Labels, STANCES_MAX, Sum, Summand, TINY};
 use super::lag::answered_input;
 use super::plans::{BACKGROUND, Plans, Trigger};
-use super::ring::NONE;
+use super::ring::{Id, NONE};
 
 /// The weight of a request's chain breaking off before its response.
 pub const STOP: f32 = 9.1e-6;
 /// No message is surer than this.
 const HUMILITY: f32 = 8.1e-5;
-/// Messages go round short loops and count twice, so an edge's rivals are heard only to this power.
-const RIVALRY: f32 = 0.72;
 /// A smaller change of belief is not passed on. A change of labels counts for this much of one.
 const TOLERANCE: f32 = 0.067;
 const LABEL_CHANGE_WORTH: f32 = 0.23;
@@ -28,8 +28,15 @@ const OUTDATED: f32 = 0.003;
 /// With at most this many open requests, an unknown one is simply each of them.
 const FEW_REQUESTS: f32 = 4.0;
 /// A node that turns to another input has so many on each side weighed again, if they are in that much doubt.
-const STIRRED_NODES: usize = 3;
+const STIRRED_NODES: Id = 3;
 const STIRRED_AMBIGUITY_MIN: f32 = 0.1;
+
+/// Messages go round short loops and count twice, so an edge's rivals are heard only to the power of three quarters.
+#[inline(always)]
+fn rivalry(share: f32) -> f32 {
+    let root = if share > HUMILITY { share } else { HUMILITY }.sqrt();
+    root * root.sqrt()
+}
 
 /// By stance.
 type Weights = [f32; STANCES_MAX];
@@ -43,28 +50,30 @@ struct Unlabelled {
     open: Weights,
 }
 
+impl Request {
+    /// How far it can still be under way at this node.
+    #[inline(always)]
+    fn vigour(&self, node: NodeId) -> f32 {
+        [1.0, OUTDATED, 0.0, 0.0][2 * usize::from(self.is_over) + usize::from(self.last_named > node)]
+    }
+}
+
 impl Graph {
-    /// How far a request at this node can still be under way.
-    #[inline]
+    #[inline(always)]
     fn vigour(&self, request: RequestId, node: NodeId) -> f32 {
-        match self.requests.get(request).filter(|request| !request.is_over) {
-            Some(request) if request.last_named > node => OUTDATED,
-            Some(_) => 1.0,
-            None => 0.0,
-        }
+        self.requests.get(request).map_or(0.0, |request| request.vigour(node))
     }
 
     #[inline]
     fn weigh_stances(&mut self, id: NodeId) {
-        let stances = self.nodes[id].stance_ids();
-        for stance in stances.clone() {
-            let stance = &mut self.stances[stance];
-            (stance.mass, stance.live) = (stance.unknown, stance.unknown);
-        }
+        let (mut masses, mut lives) = (Weights::default(), Weights::default());
         for Label { request, stance, weight } in self.labels[id][PAST].iter() {
-            let live = weight * self.vigour(request, id);
-            let stance = &mut self.stances[stances.start + stance];
-            (stance.mass, stance.live) = (stance.mass + weight, stance.live + live);
+            masses[stance] += weight;
+            lives[stance] += weight * self.vigour(request, id);
+        }
+        for (stance, (mass, live)) in self.nodes[id].stance_ids().zip(masses.into_iter().zip(lives)) {
+            let stance = &mut self.stances[stance];
+            (stance.mass, stance.live) = (stance.unknown + mass, stance.unknown + live);
         }
     }
 
@@ -119,21 +128,20 @@ impl Graph {
         early + waits(Trigger::Joined, 0) + waits(Trigger::Sent, bin(self.now_ns - node.at_ns))
     }
 
-    /// An arc's weight, times how well the labels at its ends agree.
+    /// An arc's weight, times how well the labels at its ends agree. The edge's factor is left out.
     #[inline(always)]
     pub fn flow(&self, edge: &Edge, arc: Arc) -> f32 {
-        let [source, target] = edge.ends.map(|id| &self.nodes[id]);
-        let (from, to) = (self.stance(source, arc.stances[PAST]), self.stance(target, arc.stances[FUTURE]));
+        let (from, to) = (&self.stances[edge.stance_id(arc, PAST)], &self.stances[edge.stance_id(arc, FUTURE)]);
         let (past, mut agreement) = (&self.labels[edge.ends[PAST]][PAST], from.mass * to.lost + from.live * to.open);
         for Label { request, weight, .. } in self.labels[edge.ends[FUTURE]][FUTURE].in_stance(arc.stances[FUTURE]) {
-            agreement += weight * (past.get(request, arc.stances[PAST].into()) + from.unknown * source.guess);
+            agreement += weight * (past.get(request, arc.stances[PAST].into()) + from.unknown * from.guess);
         }
         arc.weight * agreement
     }
 
     /// Sends a node's messages along its edges on one side, after such a `change` of its labels on the other.
     /// Returns the weight of all that may lie on that side.
-    #[inline]
+    #[inline(always)]
     fn push<const SIDE: usize>(&mut self, plans: &Plans, id: NodeId, change: Option<f32>) -> f32 {
         let (node, mut rest, mut total) = (&self.nodes[id], 1e-30, 0.0);
         for stance in node.stance_ids().map(|stance| &self.stances[stance]) {
@@ -148,11 +156,18 @@ impl Graph {
             let inflow = |it: Label| it.weight * node.guess * self.stance(node, it.stance).inflow;
             rest += self.labels[id][FUTURE].iter().map(inflow).sum::<f32>();
         }
-        self.change_edges(id, SIDE, |graph, edge| {
-            let old = &graph.edges[edge];
-            let flow = change.map_or(old.flow, |_| old.arc_ids().map(|arc| graph.flow(old, graph.arcs[arc])).sum());
-            graph.edges[edge].flow = flow;
-            total += flow * graph.edges[edge].messages[SIDE];
+        self.change_edges(id, SIDE, |graph, id| {
+            let edge = &graph.edges[id];
+            let mut flow = edge.flow;
+            if change.is_some() {
+                flow = 0.0;
+                for arc in edge.arc_ids() {
+                    flow += graph.flow(edge, graph.arcs[arc]);
+                }
+                flow *= edge.factor();
+            }
+            total += flow * edge.messages[SIDE];
+            graph.edges[id].flow = flow;
         });
         if SIDE == FUTURE {
             let standing = &mut self.nodes[id].standing;
@@ -162,24 +177,24 @@ impl Graph {
         self.change_edges(id, SIDE, |graph, edge| {
             let edge = &mut graph.edges[edge];
             let bid = edge.flow * edge.messages[SIDE];
-            edge.messages[1 - SIDE] =
-                (per_total / ((total - bid + rest) * per_total).max(HUMILITY).powf(RIVALRY)).min(1e18);
+            let message = per_total / rivalry((total - bid + rest) * per_total);
+            edge.messages[1 - SIDE] = if message < 1e18 { message } else { 1e18 };
             let earlier = std::mem::replace(&mut edge.belief, bid * per_total);
-            if (edge.belief - earlier).abs() + change.unwrap_or(0.0) * edge.belief > TOLERANCE {
-                graph.stale[edge.ends[SIDE]][1 - SIDE] = true;
-            }
+            let moved = (edge.belief - earlier).abs() + change.unwrap_or(0.0) * edge.belief;
+            graph.stale[edge.ends[SIDE]][1 - SIDE] |= moved > TOLERANCE;
         });
         total + rest
     }
 
     #[inline(always)]
-    pub fn change_edges(&mut self, node: NodeId, side: usize, mut change: impl FnMut(&mut Graph, usize)) {
+    pub fn change_edges(&mut self, node: NodeId, side: usize, mut change: impl FnMut(&mut Graph, EdgeId)) {
         let mut edge = self.nodes[node].edges[side];
         while edge != NONE {
-            if side == FUTURE || self.nodes.has(self.edges[edge].ends[PAST]) {
+            let Edge { ends, next, .. } = self.edges[edge];
+            if side == FUTURE || ends[PAST] >= self.nodes.ids().start {
                 change(self, edge);
             }
-            edge = self.edges[edge].next[side];
+            edge = next[side];
         }
     }
 }
@@ -219,6 +234,7 @@ impl Flow {
         }
         let total = self.graph.push::<PAST>(&self.model.plans, id, (SIDE == FUTURE).then_some(change));
         if self.bridge(id, total) {
+            self.graph.nodes[id].surroundings = 0;
             self.follow_lag(id);
             self.graph.push::<PAST>(&self.model.plans, id, Some(0.0));
             self.graph.stale[id][PAST] = true;
@@ -237,17 +253,16 @@ impl Flow {
     /// Weighs a node's edges again by the inputs that its neighbours answer.
     fn follow_lag(&mut self, id: NodeId) {
         let node = &self.graph.nodes[id];
-        if node.turn.is_some() || self.graph.edges_of(node, PAST).nth(1).is_none() {
+        if !self.model.lag.is_trusted() || node.turn.is_some() || self.graph.edges_of(node, PAST).nth(1).is_none() {
             return;
         }
         let around = self.model.lag.around(&self.graph, id, node.class, node.sent.inputs);
+        if std::mem::replace(&mut self.graph.nodes[id].surroundings, around.digest()) == around.digest() {
+            return;
+        }
         self.graph.change_edges(id, PAST, |graph, edge| {
             let edge = &mut graph.edges[edge];
-            let lag = self.model.lag.factor(self.model.lag.evidence(&around, edge.input));
-            if lag != edge.lag {
-                edge.arc_ids().for_each(|arc| graph.arcs[arc].weight *= lag / edge.lag);
-                edge.lag = lag;
-            }
+            edge.lag = self.model.lag.factor(self.model.lag.evidence(&around, edge.input));
         });
     }
 
@@ -255,29 +270,33 @@ impl Flow {
     pub(super) fn pull<const SIDE: usize>(&mut self, id: NodeId, sum: &mut Sum) -> f32 {
         let mut unlabelled = self.gather::<SIDE>(id, sum);
         self.name_the_unlabelled::<SIDE>(id, &mut unlabelled, sum);
-        let (totals, background) = self.weigh_labels::<SIDE>(id, &unlabelled, sum);
+        let (totals, verdict) = self.weigh_labels::<SIDE>(id, &unlabelled, sum);
         let (graph, Unlabelled { mut vague, open }) = (&mut self.graph, unlabelled);
         let node = &mut graph.nodes[id];
-        node.verdict = Verdict { owners: likeliest_owners(&sum.summands, node.stances, totals[1]), background };
-        let share = if SIDE == PAST { 1.0 } else { node.guess };
-        let labels = sum.best(node.newest, self.breadth.labels, totals, |it| vague[it.stance] += it.weight * share);
+        node.verdict = verdict;
+        let (labels, rest) = sum.best(self.breadth.labels, totals);
+        vague
+            .iter_mut()
+            .zip(rest)
+            .for_each(|(vague, rest)| *vague += rest * if SIDE == PAST { 1.0 } else { node.guess });
         for (place, stance) in node.stance_ids().enumerate() {
-            let (stance, [vague, open]) =
-                (&mut graph.stances[stance], [vague, open].map(|it| (it[place] / totals[0]).max(TINY)));
+            let share = |weights: &Weights| (weights[place % STANCES_MAX] / totals[0]).max(TINY);
+            let (stance, vague, open) = (&mut graph.stances[stance], share(&vague), share(&open));
             match SIDE {
                 PAST => stance.unknown = vague,
                 _ => (stance.lost, stance.open) = (vague, open),
             }
         }
-        let (earlier, mut change) = (std::mem::replace(&mut graph.labels[id][SIDE], labels), 0.0);
+        let mut change = 0.0;
         let least = if graph.nodes[id].is_pipelined { PIPELINED_HOLDER_MIN } else { HOLDER_MIN };
         for Label { request, stance, weight } in labels.iter() {
-            let was = earlier.get(request, stance);
+            let was = graph.labels[id][SIDE].get(request, stance);
             change += (weight - was).abs();
             if SIDE == PAST && was <= least && weight > least && graph.requests.has(request) {
                 graph.add_holder(request, id);
             }
         }
+        graph.labels[id][SIDE] = labels;
         graph.weigh_stances(id);
         change
     }
@@ -290,19 +309,21 @@ impl Flow {
             (it.vague[place], it.open[place]) =
                 if SIDE == PAST { (stance.inflow, 0.0) } else { graph.tail(&self.model.plans, node, stance) };
         }
-        sum.summands.clear();
+        sum.clear();
         for (_, edge) in graph.edges_of(node, SIDE) {
-            let other = edge.ends[SIDE];
-            for arc in edge.arc_ids().map(|arc| graph.arcs[arc]) {
-                let (own, weight) =
-                    (usize::from(arc.stances[1 - SIDE]) % STANCES_MAX, arc.weight * edge.messages[SIDE]);
-                let theirs = graph.stance(&graph.nodes[other], arc.stances[SIDE]);
+            let (labels, factor) = (&graph.labels[edge.ends[SIDE]][SIDE], edge.messages[SIDE] * edge.factor());
+            for arc in edge.arc_ids() {
+                let arc = graph.arcs[arc];
+                let (own, weight) = (usize::from(arc.stances[1 - SIDE]) % STANCES_MAX, arc.weight * factor);
+                let theirs = &graph.stances[edge.stance_id(arc, SIDE)];
                 it.vague[own] += weight * if SIDE == PAST { theirs.unknown } else { theirs.lost };
-                it.open[own] += if SIDE == PAST { 0.0 } else { weight * theirs.open };
-                for label in
-                    graph.labels[other][SIDE].in_stance(arc.stances[SIDE]).filter(|it| it.request <= node.newest)
-                {
-                    sum.add(Label { stance: own, weight: weight * label.weight, ..label });
+                if SIDE == FUTURE {
+                    it.open[own] += weight * theirs.open;
+                }
+                for label in labels.in_stance(arc.stances[SIDE]) {
+                    if SIDE == PAST || label.request <= node.newest {
+                        sum.add(Key::of(label.request, own), weight * label.weight);
+                    }
                 }
             }
         }
@@ -318,7 +339,7 @@ impl Flow {
         sum: &mut Sum,
     ) {
         let (graph, node) = (&self.graph, &self.graph.nodes[id]);
-        let labelled = || sum.summands.iter().map(|it| it.label.weight).sum::<f32>();
+        let mut labelled = || sum.summands().iter().map(|it| it.weight).sum::<f32>();
         if SIDE == PAST && node.guess * FEW_REQUESTS >= 1.0 && vague.iter().sum::<f32>() > 0.01 * labelled() {
             for (stance, vague) in vague.iter_mut().enumerate().take(node.stances.into()) {
                 let method = self.model.plans[graph.stance(node, stance).state].place.method;
@@ -326,7 +347,7 @@ impl Flow {
                     graph.requests.get(*id).is_some_and(|it| it.end_ns > node.at_ns && it.method == method)
                 };
                 let requests = (node.newest.saturating_sub(16)..=node.newest).filter(fits);
-                requests.for_each(|request| sum.add(Label { request, stance, weight: *vague * node.guess }));
+                requests.for_each(|request| _ = sum.add(Key::of(request, stance), *vague * node.guess));
                 *vague *= if method == BACKGROUND { 1.0 } else { 0.05 };
             }
         }
@@ -337,75 +358,67 @@ impl Flow {
             } else {
                 vague[stance] + open[stance] * graph.vigour(request, id)
             };
-            sum.add(Label { request, stance, weight: weight * (1.0 - doubt) });
+            sum.add(Key::of(request, stance), weight * (1.0 - doubt));
             (vague[stance], open[stance]) = (vague[stance] * doubt, open[stance] * doubt);
         }
     }
 
     /// Weighs each label by how its request fits the call, and gives it its belief.
-    /// Returns all the weight and all the belief, and the probability of background work.
-    #[inline]
+    /// Returns all the weight and all the belief, and the verdict.
+    #[inline(always)]
     fn weigh_labels<const SIDE: usize>(
         &self,
         id: NodeId,
         Unlabelled { vague, open }: &Unlabelled,
         sum: &mut Sum,
-    ) -> ([f32; 2], f32) {
+    ) -> ([f32; 2], Verdict) {
         let (graph, node) = (&self.graph, &self.graph.nodes[id]);
-        let (others, returned_ns) = (&graph.labels[id][1 - SIDE], graph.gates[node.gate].at_ns);
-        let outliving = self.model.classes[node.class].outliving.leaning_on(0.1, 1.0) + 0.003;
+        let (returned_ns, Clues { request: named, doubt, thread, .. }) = (graph.gates[node.gate].at_ns, node.clues);
+        let by_outliving = [1.0, self.model.classes[node.class].outliving.leaning_on(0.1, 1.0) + 0.003];
+        let by_thread = [1.0, self.evidence.other_threads_fit(thread)];
+        let by_name = [1.0, if named == NONE { 1.0 } else { doubt }];
         // Until it has been visited from the future, that side does not know of its name.
         let is_new = id + 1 == graph.attached().end && node.owner().0 == NONE;
-        if SIDE == FUTURE {
-            others.iter().for_each(|label| sum.add(Label { weight: 0.0, ..label }));
-        }
-        let (mut weights, mut beliefs, mut background) = (1e-30, 1e-30, 0.0);
-        for Summand { label: Label { request, stance: place, weight }, belief } in &mut sum.summands {
-            let (stance, other, vigour) =
-                (graph.stance(node, *place), others.get(*request, *place), graph.vigour(*request, id));
-            let by_name = if [NONE, *request].contains(&node.clues.request) { 1.0 } else { node.clues.doubt };
-            let fit = graph.requests.get(*request).map_or(1.0, |request| {
-                self.evidence.fit(request, node) * if request.end_ns < returned_ns { outliving } else { 1.0 }
-            });
-            *belief = match SIDE {
-                PAST => {
-                    *weight * (other + fit * if is_new { by_name } else { 1.0 } * (stance.lost + stance.open * vigour))
-                }
-                _ => {
-                    *weight * (other + stance.unknown * node.guess)
-                        + other * (vague[*place] + open[*place] * vigour) / by_name
-                }
-            };
-            *weight *= fit * by_name;
-            (weights, beliefs) = (weights + *weight, beliefs + *belief);
-        }
-        for label in others.iter().filter(|label| SIDE == PAST && vague[label.stance] > 0.01 * weights) {
-            let belief = label.weight * vague[label.stance] * node.guess;
-            sum.summands.push(Summand { label: Label { weight: 0.0, ..label }, belief });
-            beliefs += belief;
-        }
-        for (place, stance) in node.stance_ids().map(|stance| &graph.stances[stance]).enumerate() {
+        // By stance: what the other side has without a label, for any request and for one that is under way.
+        let (mut any, mut under_way) = (Weights::default(), Weights::default());
+        let (mut weights, mut beliefs, mut background, mut greatest) = (1e-30, 1e-30, 0.0, 0.0);
+        for (place, stance) in (0..STANCES_MAX).zip(node.stance_ids().map(|stance| &graph.stances[stance])) {
+            (any[place], under_way[place]) =
+                if SIDE == PAST { (stance.lost, stance.open) } else { (stance.unknown * node.guess, 0.0) };
             let belief =
                 (vague[place] + open[place]) * if SIDE == PAST { stance.lost + stance.open } else { stance.unknown };
             (weights, beliefs) = (weights + vague[place] + open[place], beliefs + belief);
             background += if self.model.plans[stance.state].place.method == BACKGROUND { belief } else { 0.0 };
         }
-        ([weights, beliefs], background / beliefs)
-    }
-}
-
-#[inline]
-fn likeliest_owners(summands: &[Summand], stances: u8, all: f32) -> [(RequestId, f32); 3] {
-    let (mut owners, faint) = ([(NONE, 0.0); 3], 0.05 * summands.iter().map(|it| it.belief).fold(0.0, f32::max));
-    for &Summand { label: Label { request, .. }, belief } in summands {
-        if belief > faint.max(0.5 * owners[2].1) && owners.iter().all(|owner| owner.0 != request) {
-            let own = summands.iter().filter(|it| it.label.request == request);
-            let belief = if stances == 1 { belief } else { own.map(|it| it.belief).sum() };
-            if let Some(place) = owners.iter().position(|owner| owner.1 < belief) {
-                owners[place..].rotate_right(1);
-                owners[place] = (request, belief);
-            }
+        for Label { request, stance, weight } in graph.labels[id][1 - SIDE].iter() {
+            sum.add(Key::of(request, stance), 0.0).other = weight;
         }
+        let by_name_of_other = [1.0, by_name[1].recip()];
+        for Summand { key, weight, other, belief } in sum.summands() {
+            let (place, is_unnamed) = (key.stance(), usize::from(key.request() != named));
+            let (fit, vigour) = graph.requests.get(key.request()).map_or((1.0, 0.0), |request| {
+                let is_on_other_thread = usize::from((request.thread != thread) & (request.thread != 0));
+                (
+                    by_thread[is_on_other_thread] * by_outliving[usize::from(request.end_ns < returned_ns)],
+                    request.vigour(id),
+                )
+            });
+            *belief = match SIDE {
+                PAST => {
+                    let unlabelled =
+                        by_name[is_unnamed & usize::from(is_new)] * (any[place] + under_way[place] * vigour);
+                    *weight * (*other + fit * unlabelled) + *other * vague[place] * node.guess
+                }
+                _ => {
+                    *weight * (*other + any[place])
+                        + *other * (vague[place] + open[place] * vigour) * by_name_of_other[is_unnamed]
+                }
+            };
+            *weight *= fit * by_name[is_unnamed];
+            (weights, beliefs) = (weights + *weight, beliefs + *belief);
+            greatest = if *belief > greatest { *belief } else { greatest };
+        }
+        let owners = sum.likeliest_owners(node.stances.into(), greatest, beliefs);
+        ([weights, beliefs], Verdict { owners, background: background / beliefs })
     }
-    owners.map(|(request, belief)| (request, belief / all))
 }

@@ -78,8 +78,14 @@ pub struct Rater {
     pub backlog: f32,
     /// And of the nodes that are awake.
     crowding: f32,
-    /// By method: the mean number of calls of each class.
-    counts: FxHashMap<Method, Vec<(Class, f32)>>,
+    counts: FxHashMap<Method, Vec<Count>>,
+}
+
+/// Of a method's calls of one class: for each request, and in the one in hand.
+struct Count {
+    class: Class,
+    mean: f32,
+    own: f32,
 }
 
 pub struct Ratings {
@@ -110,18 +116,22 @@ impl Rater {
 
     /// Learns from a request's calls. Returns how many it has fewer than usual, each weighed by the doubt in its class.
     fn shortfall(&mut self, method: Method, classes: impl Iterator<Item = Class>) -> f32 {
-        let mut own = FxHashMap::<Class, f32>::default();
-        classes.for_each(|class| *own.entry(class).or_default() += 1.0);
         let (counts, mut shortfall) = (self.counts.entry(method).or_default(), 0.0);
+        for class in classes {
+            match counts.iter_mut().find(|it| it.class == class) {
+                Some(it) => it.own += 1.0,
+                None => counts.push(Count { class, mean: 0.0, own: 1.0 }),
+            }
+        }
         let requests = (self.methods[&method].1 as f32).min(MEMORY_COUNT);
-        counts.retain_mut(|(class, mean)| {
-            let (count, it) = (own.remove(class).unwrap_or(0.0), self.classes[class]);
-            shortfall +=
-                (*mean - count).clamp(0.0, 1.0) * (it.doubt + it.lost_calls) / (it.links + it.lost_calls + 1.0);
-            *mean += (count - *mean) / requests;
+        counts.retain_mut(|Count { class, mean, own }| {
+            if *mean > *own {
+                let it = self.classes[class];
+                shortfall += (*mean - *own).min(1.0) * (it.doubt + it.lost_calls) / (it.links + it.lost_calls + 1.0);
+            }
+            *mean += (std::mem::take(own) - *mean) / requests;
             *mean > COUNT_FORGOTTEN
         });
-        counts.extend(own.into_iter().map(|(class, count)| (class, count / requests)));
         shortfall
     }
 

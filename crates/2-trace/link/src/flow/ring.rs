@@ -3,9 +3,12 @@
 use std::ops::{Index, IndexMut, Range};
 
 /// Counts from one, in order of arrival.
-pub type Id = usize;
+pub type Id = u32;
 /// No ring holds it, so it reads as an item that has long gone.
 pub const NONE: Id = 0;
+
+/// Numbering starts afresh from here. No round adds as many again, and a request still fits in a label.
+pub const ID_MAX: Id = 1 << 28;
 
 const SIZE_MIN: usize = 16;
 
@@ -22,11 +25,11 @@ impl<T> Default for Ring<T> {
     }
 }
 
-impl<T: Copy> Ring<T> {
-    #[inline]
+impl<T: Copy + Default> Ring<T> {
+    #[inline(always)]
     pub fn push(&mut self, item: T) -> Id {
-        if self.ids().len() == self.items.len() {
-            self.grow(item);
+        if (self.end - self.first) as usize == self.items.len() {
+            self.grow();
         }
         let id = self.end;
         self.end += 1;
@@ -43,9 +46,9 @@ impl<T: Copy> Ring<T> {
 
     /// With both halves alike, each item is at its place whichever that now is.
     #[cold]
-    fn grow(&mut self, filler: T) {
+    fn grow(&mut self) {
         match self.items.len() {
-            0 => self.items.resize(SIZE_MIN, filler),
+            0 => self.items.resize(SIZE_MIN, T::default()),
             _ => self.items.extend_from_within(..),
         }
     }
@@ -54,7 +57,7 @@ impl<T: Copy> Ring<T> {
     fn shrink(&mut self) {
         let size = self.items.len() / 2;
         for id in self.ids() {
-            self.items[id & (size - 1)] = self[id];
+            self.items[id as usize & (size - 1)] = self[id];
         }
         self.items.truncate(size);
         self.items.shrink_to_fit();
@@ -78,7 +81,7 @@ impl<T> Ring<T> {
 
     #[inline]
     pub fn has(&self, id: Id) -> bool {
-        self.ids().contains(&id)
+        id.wrapping_sub(self.first) < self.end - self.first
     }
 
     #[inline]
@@ -94,7 +97,7 @@ impl<T> Index<Id> for Ring<T> {
     #[track_caller]
     fn index(&self, id: Id) -> &T {
         debug_assert!(self.has(id));
-        &self.items[id & self.items.len().wrapping_sub(1)]
+        &self.items[id as usize & self.items.len().wrapping_sub(1)]
     }
 }
 
@@ -103,7 +106,7 @@ impl<T> IndexMut<Id> for Ring<T> {
     #[track_caller]
     fn index_mut(&mut self, id: Id) -> &mut T {
         debug_assert!(self.has(id));
-        let place = id & self.items.len().wrapping_sub(1);
+        let place = id as usize & self.items.len().wrapping_sub(1);
         &mut self.items[place]
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Flow;
 use super::frontier::{Entry, enter, sample};
-use super::graph::{Arc, Message, Node, NodeId, PAST};
+use super::graph::{Arc, Node, NodeId, PAST};
 use super::order::{Context, context};
 use super::pipelined::between_packets;
 use super::plans::{FIRST_CALL, Output, Trigger, set_of};
@@ -18,7 +18,7 @@ const AWAKE_MIN_MAX: f32 = 0.2;
 const OVERTAKEN_MAX: u8 = 4;
 const NEW_PARTS: usize = 2;
 /// How many nodes on either side are asked for the connection that they reuse.
-const REUSE_REACH: usize = 8;
+const REUSE_REACH: NodeId = 8;
 /// The share of its bid that ranks a source without the label that is wanted, since labels may be wrong or lacking.
 const MISLABELLED_SHARE: f32 = 0.0034;
 const UNLABELLED_SHARE: f32 = 0.03;
@@ -251,7 +251,8 @@ impl Flow {
     /// Weighs each source's circumstances and evidence.
     fn appraise(&mut self, target: &Target, sources: &mut Sources) {
         let Target { id, node, .. } = target;
-        let is_plain = node.is_anchor && node.message == Message::Call && sources.all.len() <= 1;
+        // The lag tells rival sources apart. Until it is trusted, only lessons need it.
+        let is_plain = sources.all.len() <= 1 || !(self.model.lag.is_trusted() || node.teaches);
         let around = (!is_plain).then(|| self.model.lag.around(&self.graph, *id, node.class, node.sent.inputs));
         let by_wait = self.waits.densities(&target.node, self.model.classes[target.node.class].interval_us);
         let neighbour = self.graph.neighbour_in_packet(target.id, PAST);

@@ -3,6 +3,8 @@
 //! There are a few ways of being wrong, and their odds add up. The log of each way's odds is a sum of signs, with weights
 //! that are never negative. So no sign can make a link surer, on whatever input.
 
+use crate::approximate::exp;
+
 pub const WAYS: usize = 8;
 
 /// For each way.
@@ -19,6 +21,8 @@ impl LogOdds {
 
     /// That none of the ways occurs. A sign that is not a number gives none.
     pub fn probability(self) -> f32 {
-        (1.0 / (1.0 + self.0.into_iter().map(f32::exp).sum::<f32>())).max(0.0)
+        let mut odds = self.0;
+        odds.iter_mut().for_each(|it| *it = exp(*it));
+        (1.0 / (1.0 + odds.into_iter().sum::<f32>())).max(0.0)
     }
 }

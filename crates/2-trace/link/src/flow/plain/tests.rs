@@ -45,7 +45,7 @@ fn link(spans: &[Span]) -> (Vec<(Vec<SpanId>, f32)>, usize) {
         }
         _ => None,
     });
-    (requests.collect(), flow.graph.nodes.next_id())
+    (requests.collect(), flow.graph.nodes.next_id() as usize)
 }
 
 #[test]

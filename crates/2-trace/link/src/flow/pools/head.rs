@@ -9,7 +9,7 @@ use crate::flow::graph::{Graph, Node, NodeId};
 use crate::flow::ring::{Id, NONE, Ring};
 
 /// The head moves by up to so many places, once that leads by so many fading votes.
-const SHIFT_MAX: isize = 24;
+const SHIFT_MAX: i32 = 24;
 const VOTES_MIN: f32 = 3.0;
 const VOTES_KEPT: f32 = 0.85;
 /// A request is followed back through so many waits.
@@ -24,10 +24,10 @@ const SURE_CONFIRMED_MIN: f32 = 0.4;
 const UNSURE: f32 = 0.89;
 
 /// The input so many places behind this one in the queue.
-fn step(inputs: &Ring<Input>, from: Id, places: isize) -> Option<Id> {
+fn step(inputs: &Ring<Input>, from: Id, places: i32) -> Option<Id> {
     let onward = successors(Some(from), |id| id.checked_add_signed(if places < 0 { -1 } else { 1 }));
     let held = onward.take_while(|&id| inputs.has(id)).take(2 * REACH);
-    held.filter(|&id| id == from || inputs[id].is_queued).nth(places.unsigned_abs())
+    held.filter(|&id| id == from || inputs[id].is_queued).nth(places.unsigned_abs() as usize)
 }
 
 impl Pools {
@@ -36,7 +36,7 @@ impl Pools {
         let Some(peer) = graph.nodes.get(call).filter(|it| it.turn.is_some()).map(|it| it.clues.peer) else { return };
         let Some(pool) = self.by_peer.get_mut(&peer).filter(|pool| pool.set_at < arrival) else { return };
         let inputs = &self.inputs;
-        let leads_back = |places: isize| {
+        let leads_back = |places: i32| {
             let earlier = |&call: &NodeId| {
                 let turn = graph.nodes.get(call).filter(|_| call > arrival)?.turn?;
                 let input = step(inputs, turn.input, places + pool.shift - turn.shift)?;
@@ -80,7 +80,7 @@ impl Pools {
         let was_served = self.inputs.get(arrival).is_none_or(|input| input.is_answered);
         let has_called = was_served && arrival.abs_diff(head) > (self.inputs.next_id() - head) / 4;
         if !has_called {
-            let is_near = (-1..=PLACES_MAX as isize).any(|places| step(&self.inputs, head, places) == Some(arrival));
+            let is_near = (-1..=PLACES_MAX as i32).any(|places| step(&self.inputs, head, places) == Some(arrival));
             self.confirmed.add_fading(1.0, is_near.into(), MEMORY_REQUESTS);
         }
         let input = if has_called { head } else { arrival };

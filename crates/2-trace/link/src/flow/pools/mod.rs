@@ -38,7 +38,7 @@ const REACH: usize = 128;
 const SIBLING_DENSITY_MIN: f32 = 1e-3;
 const POOLS_MAX: usize = 1024;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Input {
     /// The latest node of its request.
     node: NodeId,
@@ -63,15 +63,15 @@ struct Pool {
     head: Id,
     /// The latest node when the head was last known, the places by which it has been moved, and recent votes for more.
     set_at: NodeId,
-    shift: isize,
-    votes: Vec<(isize, f32)>,
+    shift: i32,
+    votes: Vec<(i32, f32)>,
 }
 
 /// Where a queue stood when a call left it.
 #[derive(Clone, Copy)]
 pub struct Turn {
     input: Id,
-    shift: isize,
+    shift: i32,
 }
 
 /// An input near the head.
@@ -84,7 +84,7 @@ pub struct Candidate {
 
 /// The weight of an input's being the one that a call has waited since.
 pub fn weight_in_queue(input: u32, turn: Turn, near: &[Candidate]) -> f32 {
-    let far = || FAR / (1.0 + (input.wrapping_sub(turn.input as u32) as i32 as f32).abs() / FAR_INPUTS);
+    let far = || FAR / (1.0 + (input.wrapping_sub(turn.input) as i32 as f32).abs() / FAR_INPUTS);
     near.iter().find(|it| it.input == input).map_or_else(far, |it| it.weight)
 }
 
@@ -174,7 +174,7 @@ impl Pools {
             let later = (head..inputs.next_id()).take(REACH).filter(waits).zip(0..=PLACES_MAX);
             self.near.extend(earlier.chain(later).map(|(id, places)| Candidate {
                 node: inputs[id].node,
-                input: id as u32,
+                input: id,
                 weight: PLACE_FACTOR.powi(places as i32),
             }));
             (self.queued_for, self.queued_ns) = (node.clues.peer, node.at_ns);
@@ -232,7 +232,7 @@ impl Pools {
 
     fn id_of(&self, input: u32) -> Id {
         let next = self.inputs.next_id();
-        next.saturating_sub((next as u32).wrapping_sub(input) as usize)
+        next.saturating_sub(next.wrapping_sub(input))
     }
 
     /// Returns whether the sibling's fan still has a call out.
