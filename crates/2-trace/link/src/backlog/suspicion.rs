@@ -18,6 +18,8 @@ const GRAVE_DOUBT_MIN: f32 = 0.12;
 /// A watch lasts this long after the last sign of a queue, and at most this long if none is found.
 const WATCH_NS_MIN: i64 = SECOND_NS;
 const WATCH_NS_MAX: i64 = 6 * SECOND_NS;
+/// After a vain one, the process is more likely just hard to link.
+const LATER_WATCH_NS_MAX: i64 = 5 * SECOND_NS / 2;
 /// It then rests, unless the surplus rises by this much more. Each vain watch doubles the rest, a few times.
 const WAKING_RISE: i64 = 150;
 const REST_NS: i64 = 4 * SECOND_NS;
@@ -71,7 +73,8 @@ impl Suspicion {
         let elapsed_ns = (now_ns - std::mem::replace(&mut self.last_ns, now_ns)).clamp(0, SECOND_NS);
         self.vain_ns = if is_standing { 0 } else { self.vain_ns + self.watch_ns.map_or(0, |_| elapsed_ns) };
         self.watch_ns.take_if(|_| self.vain_ns > FREE_WATCH_NS && rise.max(surplus as f32) < DEPTH_MIN);
-        if self.watch_ns.is_some_and(|(since_ns, _)| !is_within(since_ns, WATCH_NS_MAX)) {
+        let watch_ns_max = if self.vain_watches == 0 { WATCH_NS_MAX } else { LATER_WATCH_NS_MAX };
+        if self.watch_ns.is_some_and(|(since_ns, _)| !is_within(since_ns, watch_ns_max)) {
             (self.watch_ns, self.gave_up) = (None, Some((now_ns, surplus)));
             self.vain_watches += 1;
         }

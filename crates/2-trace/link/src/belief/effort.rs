@@ -3,6 +3,7 @@
 //! Even the narrowest searches can cost several cores, so there is also a ceiling, at which all searching and bidding stop.
 
 use crate::horizon::Horizon;
+use crate::share::Share;
 
 /// How widely to search.
 #[derive(Clone, Copy)]
@@ -89,6 +90,7 @@ const ALLOWED_SHARE_MAX: f32 = 0.9;
 /// The allowance that may be saved up, in rounds.
 const SAVED_ROUNDS_MAX: f32 = 3.0;
 const SHARE_DROPPED_MAX: f64 = 0.03;
+const COST_MEMORY_SPANS: f32 = 2000.0;
 const SCALE_MIN: f32 = 0.1;
 /// The probability given to a step never seen before, by the scopes that look for one.
 const EXPLORING_NOVELTY: f32 = 0.03;
@@ -108,6 +110,8 @@ pub struct Effort {
     pub was_exhausted: bool,
     /// All the work counted so far.
     pub spent: u64,
+    /// Of its recent spans: the work for them.
+    pub cost: Share,
     /// The share of the full breadth in use.
     scale: f32,
     /// The node is falling behind, so whatever buys the least accuracy for its cost is left out.
@@ -123,6 +127,7 @@ impl Default for Effort {
             headroom: 0.0,
             was_exhausted: false,
             spent: 0,
+            cost: Share::default(),
             scale: 1.0,
             is_hurried: false,
         }
@@ -143,6 +148,8 @@ impl Effort {
     pub fn begin_round(&mut self, load: Load, horizon: Horizon) {
         let Load { new_spans, held_spans, open_requests, elapsed_ns, is_queued } = load;
         self.is_hurried = horizon.is_hurried();
+        self.cost.fade_down_to(0.5, COST_MEMORY_SPANS);
+        self.cost.add(new_spans as f32, 0.0);
         // An idle instance still has its open requests to follow.
         let spans = new_spans as f32 + 10.0;
         let ceiling = (CEILING_PER_NS * elapsed_ns.min(CEILING_SAVED_NS)).max(CEILING_PER_SPAN * spans);
@@ -176,6 +183,7 @@ impl Effort {
     /// Counts work toward the ceiling alone.
     pub fn charge_ceiling(&mut self, work: u64) {
         self.spent += work;
+        self.cost.add(0.0, work as f32);
         self.headroom -= work as f32;
     }
 

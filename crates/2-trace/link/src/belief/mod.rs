@@ -202,6 +202,11 @@ impl Belief {
             && self.tracks.iter().all(is_short)
     }
 
+    /// In calls tried and arcs weighed.
+    pub fn work_per_span(&self) -> f32 {
+        self.effort.cost.leaning_on(0.0, 100.0)
+    }
+
     pub fn is_cut_short(&self) -> bool {
         self.effort.is_cut_short()
     }

@@ -2,13 +2,14 @@
 //!
 //! While the leader is in doubt, the other engine runs beside it now and then, on a copy of its window. It takes the lead if
 //! it is clearly surer of the calls on which the two differ. Only `flow` reads what probes observe, so such a process
-//! is its alone, unless the `audit` finds the probes wrong. Shared values too make the flow cheaper and better, so a process
-//! that has those starts with it.
+//! is its alone, unless the `audit` finds the probes wrong. Shared values and hard bursts of requests too favour the flow,
+//! so it gets a head `start` on such a process.
 
 mod audit;
 mod profile;
 mod schedule;
 mod score;
+mod start;
 
 use reqpath_records::{Kind, SECOND_NS};
 
@@ -22,6 +23,7 @@ use crate::{Matcher, PlanReport};
 use audit::Audit;
 use schedule::{CONTENT_MIN, Ending, Leader, Schedule};
 use score::{CALLS_MIN, Score};
+use start::{HOPELESS_MAX, Start};
 
 /// If calls come more often and more are disputed, the search has probably learned a step that the flow lacks.
 const QUIET_INTERVAL_NS: i64 = SECOND_NS / 64;
@@ -40,14 +42,6 @@ const DEVIATIONS: f32 = 2.0;
 /// The search is not asked while this share of the recent calls have an observed parent.
 const OBSERVED_SHARE_MIN: f32 = 0.1;
 const OBSERVED_MEMORY_CALLS: f32 = 50.0;
-/// A cold process starts with the flow if this share of its calls share a value, or if probes watch it.
-const VALUED_SHARE_MIN: f32 = 0.5;
-/// It keeps the flow down to this share, since fewer values are rare in a crowd.
-const VALUED_SHARE_KEPT_MIN: f32 = 0.05;
-/// It must also have had so many calls in about two rounds, among its first so many. A quieter one costs little in either engine,
-/// and the flow takes its timers' first ticks for lost calls.
-const BRISK_CALLS_MIN: f32 = 16.0;
-const FIRST_CALLS: u64 = 300;
 /// By how much a challenger may expect less than the leader does.
 const SHORTFALL_MAX: f32 = 0.12;
 /// A search in doubt may still be learning a pattern that the flow lacks. So its doubt counts in its favour, up to this.
@@ -79,8 +73,7 @@ pub struct Contest {
     /// Of the recent calls: those whose parent was observed.
     observed: Share,
     audit: Audit,
-    /// Of the calls of about two rounds: those with a shared value, or whose process has probes.
-    valued: Share,
+    start: Start,
     has_flow_led: bool,
 }
 
@@ -95,7 +88,7 @@ impl Contest {
             schedule: Schedule::default(),
             observed: Share::default(),
             audit: Audit::default(),
-            valued: Share::default(),
+            start: Start::default(),
             has_flow_led: false,
         }
     }
@@ -114,6 +107,11 @@ impl Contest {
 
     pub fn leading_search(&self) -> Option<&Tiers> {
         (!self.flow_leads).then_some(&self.search)
+    }
+
+    /// Whether the flow leads, and has observed parents or shared values.
+    pub fn goes_by_evidence(&self) -> bool {
+        self.flow_leads && (self.start.has_evidence() || self.observed.leaning_on(0.0, 1.0) > OBSERVED_SHARE_MIN)
     }
 
     pub fn challengers_window(&self) -> Option<&Window> {
@@ -139,7 +137,8 @@ impl Contest {
             is_searching: !self.flow_leads && !self.search.is_routine(),
             is_routine: !self.flow_leads && self.search.is_routine(),
             has_full_pool: !self.flow_leads && self.search.belief.has_full_pool(),
-            has_evidence: self.flow_leads && self.has_evidence(VALUED_SHARE_KEPT_MIN),
+            has_hard_bursts: self.start.has_hard_bursts,
+            has_evidence: self.flow_leads && self.start.has_evidence(),
         };
         self.schedule.is_due(leader, round) && !self.is_fixed && !self.needs_flow()
     }
@@ -158,7 +157,10 @@ impl Contest {
         let earlier_fragments = copy.fragments.len();
         self.engine(!flow_led).advance(copy, Round { changes: &changes, ..round });
         self.engine(flow_led).advance(window, round);
-        it.score.handicap = HANDICAP_MAX.min(1.0 - self.search.expected_accuracy());
+        // Among hard bursts the search rates the same links higher than the flow does.
+        let handicap = HANDICAP_MAX.min(1.0 - self.search.expected_accuracy());
+        let is_hopeless = self.start.has_hard_bursts && self.search.expected_accuracy() < HOPELESS_MAX;
+        it.score.handicap = if is_hopeless { -HANDICAP_MAX } else { handicap };
         it.score.fade();
         it.score.note(&copy.fragments[earlier_fragments..], !flow_led);
         it.score.note(&window.fragments[before.fragments.len()..], flow_led);
@@ -236,21 +238,6 @@ impl Contest {
         !self.is_fixed && !self.audit.is_overruled() && self.observed.leaning_on(0.0, 1.0) > OBSERVED_SHARE_MIN
     }
 
-    fn has_evidence(&self, share_min: f32) -> bool {
-        self.valued.all >= BRISK_CALLS_MIN && self.valued.leaning_on(0.0, 1.0) > share_min
-    }
-
-    /// Says so once, in the round in which a cold process shows it.
-    fn starts_with_evidence(&mut self, window: &Window, round: Round) -> bool {
-        let is_probed = round.finished.iter().any(|span| span.facts.start_lag_us.or(span.facts.end_lag_us).is_some());
-        self.valued.fade(0.5);
-        for call in round.finished.iter().filter(|span| span.kind == Kind::Client) {
-            self.valued.add(1.0, (is_probed || call.shares.is_some()).into());
-        }
-        let is_new = self.search.belief.model.is_cold() && window.tally.linked_calls < FIRST_CALLS;
-        is_new && !self.is_fixed && !self.has_flow_led && self.has_evidence(VALUED_SHARE_MIN)
-    }
-
     fn give_to_flow(&mut self, window: &mut Window) {
         if !std::mem::replace(&mut self.flow_leads, true) {
             self.engine(true).forget_spans();
@@ -282,7 +269,8 @@ impl Engine for Contest {
             return self.follow_probes(window, round);
         }
         let (began_ns, earlier_fragments) = (round.horizon.watermark_ns, window.fragments.len());
-        if self.starts_with_evidence(window, round) {
+        let first_leader = (!self.is_fixed && !self.has_flow_led).then_some(&self.search);
+        if self.start.suits_flow(round, first_leader, window.tally.linked_calls) {
             self.give_to_flow(window);
             self.schedule.give_head_start(began_ns);
         }

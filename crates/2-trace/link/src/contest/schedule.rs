@@ -6,6 +6,7 @@ use reqpath_records::{Kind, SECOND_NS, Span};
 
 use super::CHALLENGE_NS;
 use super::score::CALLS_MIN;
+use super::start::HOPELESS_MAX;
 use crate::budget::Budget;
 use crate::engine::Round;
 
@@ -18,7 +19,7 @@ const ROUTINE_CONTENT_MIN: f32 = 0.92;
 const CROWD_MIN: usize = 24;
 /// Likewise if most requests that are this old have no call out.
 const WAITING_NS_MIN: i64 = SECOND_NS / 20;
-/// A flow that began with evidence is first challenged after this long, unless it expects less than the second.
+/// A flow that got the lead without a contest is first challenged after this long, unless it expects less than the second.
 const HEAD_START_NS: i64 = 60 * SECOND_NS;
 const FAILING_MAX: f32 = 0.6;
 /// A busy one with evidence must expect less still. The search gets as many links there for twice the work, and would win
@@ -45,6 +46,8 @@ pub struct Leader {
     pub has_full_pool: bool,
     /// Many of its recent calls have evidence, which the flow reads better.
     pub has_evidence: bool,
+    /// Either engine expects little of such requests.
+    pub has_hard_bursts: bool,
 }
 
 /// How a challenge ended.
@@ -92,7 +95,9 @@ impl Schedule {
         };
         let is_spared = || match leader.has_evidence && is_busy(open) {
             true => leader.accuracy > BUSY_FAILING_MAX,
-            false => leader.accuracy > FAILING_MAX && self.head_start_ns.contains(&now_ns),
+            false if !self.head_start_ns.contains(&now_ns) => false,
+            false if leader.has_hard_bursts => leader.accuracy < HOPELESS_MAX,
+            false => leader.accuracy > FAILING_MAX,
         };
         if !is_in_doubt || is_spared() {
             return false;

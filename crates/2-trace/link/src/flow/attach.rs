@@ -1,7 +1,7 @@
 //! Gives each node, in order of time, its stances and its edges from the few likeliest predecessors.
 
 use super::gaps::bin;
-use super::graph::{Arc, Edge, FUTURE, Gate, GateId, Message, NEVER_NS, Node, NodeId, PAST, RequestId, Stance};
+use super::graph::{STALE, Arc, Edge, FUTURE, Gate, GateId, Message, NEVER_NS, Node, NodeId, PAST, RequestId, Stance};
 use super::labels::{Labels, STANCES_MAX, Sum};
 use super::lag::answered_input;
 use super::learn::Forecast;
@@ -89,7 +89,7 @@ impl Flow {
         let state = self.model.plans.state_at(Place::after(graph.requests[request].method, START));
         let stance = graph.stances.push(Stance { state, gate, mass: 1.0, live: 1.0, open: 1.0, ..Stance::default() });
         graph.labels.push([Labels::only(request, [1.0]), Labels::default()]);
-        graph.stale.push([false; 2]);
+        graph.stale.push([0.0; 2]);
         let node = &mut graph.nodes[id];
         (node.first_stance, node.stances, node.newest, node.standing.total) = (stance, 1, request, 1.0);
         (node.verdict.owners[0], node.chain, node.is_settled) = ((request, 1.0), request, true);
@@ -112,7 +112,7 @@ impl Flow {
         self.keep_stances(&mut target, drafts, faint);
         self.graph.nodes[id] = target.node;
         self.graph.labels.push(Default::default());
-        self.graph.stale.push([false; 2]);
+        self.graph.stale.push([0.0; 2]);
         let is_clear = self.keep_edges(id, sources, drafts, [least, total]);
         self.note_likeliest(id, sources, total);
         self.pools.note_sources(id, &sources.all, &mut self.graph);
@@ -126,7 +126,7 @@ impl Flow {
         }
         if !self.label(id, is_clear, sum) {
             let kept = sources.all.iter().filter(|source| source.rank > least).map(|source| source.node);
-            kept.chain([id]).for_each(|node| self.graph.stale[node][FUTURE] = true);
+            kept.chain([id]).for_each(|node| self.graph.stale[node][FUTURE] = STALE);
         }
     }
 

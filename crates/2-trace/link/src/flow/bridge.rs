@@ -4,7 +4,7 @@
 //! long wait. The request's own list of nodes finds it without a search.
 
 use super::Flow;
-use super::graph::{Arc, Edge, FUTURE, Message, NodeId, PAST, RequestId};
+use super::graph::{STALE, Arc, Edge, FUTURE, Message, NodeId, PAST, RequestId};
 use super::labels::Label;
 use super::order::context;
 use super::propagate::HOLDER_MIN;
@@ -40,7 +40,7 @@ impl Flow {
                     in_packet: [1.0; 2],
                     ..Edge::default()
                 });
-                self.graph.stale[from][FUTURE] = true;
+                self.graph.stale[from][FUTURE] = STALE;
             }
         }
         self.graph.edges.next_id() > edges

@@ -24,6 +24,8 @@ pub type ListId = Id;
 /// The two sides of a node.
 pub const PAST: usize = 0;
 pub const FUTURE: usize = 1;
+/// A change that always gets a node its update.
+pub const STALE: f32 = 1.0;
 /// The end of what is still open.
 pub const NEVER_NS: i64 = i64::MAX;
 
@@ -301,9 +303,9 @@ pub struct Request {
 #[derive(Default)]
 pub struct Graph {
     pub nodes: Ring<Node>,
-    /// For each node that has its edges, by side: its labels, and whether they are out of date.
+    /// For each node that has its edges, by side: its labels, and how much has changed since they were summed.
     pub labels: Ring<[Labels; 2]>,
-    pub stale: Ring<[bool; 2]>,
+    pub stale: Ring<[f32; 2]>,
     pub stances: Ring<Stance>,
     pub edges: Ring<Edge>,
     pub arcs: Ring<Arc>,

@@ -12,7 +12,7 @@ use reqpath_records::{Kin, Kind, Rule, Span, SpanId};
 use super::Flow;
 use super::classes::Traits;
 use super::decide::Link;
-use super::graph::{Message, Node, NodeId, PAST, RequestId};
+use super::graph::{STALE, Message, Node, NodeId, PAST, RequestId};
 use super::ring::NONE;
 use crate::share::Share;
 
@@ -233,7 +233,7 @@ impl Flow {
             (node.clues.request, node.clues.doubt, node.is_anchor) = (request, 0.0, true);
             if graph.labels.has(id) {
                 graph.anchor(id, request);
-                graph.stale[id] = [true; 2];
+                graph.stale[id] = [STALE; 2];
             }
         }
     }

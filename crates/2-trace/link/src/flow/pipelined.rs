@@ -3,7 +3,7 @@
 //! A client that pipelines gathers a whole turn's calls in one buffer. Their time then says little, but their bytes keep the order
 //! of the inputs that set them off. So a packet is a hidden Markov chain over those inputs, whose messages weigh its calls' edges.
 
-use super::graph::{Edge, Graph, Node, NodeId, PAST};
+use super::graph::{STALE, Edge, Graph, Node, NodeId, PAST};
 use super::pace::PIPELINED_MEMORY_OUTPUTS;
 use super::ring::NONE;
 
@@ -125,7 +125,7 @@ impl Graph {
         }
         let next = if side == PAST { id + 1 } else { id - 1 };
         if self.shares_packet_with_last(id.max(next)) && self.attached().contains(&next) {
-            self.stale[next][side] = true;
+            self.stale[next][side] = STALE;
         }
     }
 }

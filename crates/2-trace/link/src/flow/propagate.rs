@@ -5,20 +5,22 @@
 
 use super::Flow;
 use super::gaps::bin;
-use super::graph::{
+use super::graph::{STALE, 
     Arc, Clues, Edge, EdgeId, FUTURE, Graph, Message, Node, NodeId, PAST, Request, RequestId, Stance, Verdict,
 };
 use super::labels::{Key, Label, Labels, STANCES_MAX, Sum, Summand, TINY};
 use super::lag::answered_input;
 use super::plans::{BACKGROUND, Plans, Trigger};
-use super::ring::{Id, NONE};
+use super::ring::NONE;
 
 /// The weight of a request's chain breaking off before its response.
 pub const STOP: f32 = 9.1e-6;
 /// No message is surer than this.
 const HUMILITY: f32 = 8.1e-5;
-/// A smaller change of belief is not passed on. A change of labels counts for this much of one.
-const TOLERANCE: f32 = 0.067;
+/// A node is updated once the beliefs in its edges on one side have changed by this much in all, leaving out the least changes.
+/// A change of labels counts for the last part of one.
+const TOLERANCE: f32 = 0.15;
+const CHANGE_MIN: f32 = 0.005;
 const LABEL_CHANGE_WORTH: f32 = 0.23;
 /// The least label that makes a node one of a request's holders.
 pub const HOLDER_MIN: f32 = 0.03;
@@ -27,9 +29,6 @@ const PIPELINED_HOLDER_MIN: f32 = 0.003;
 const OUTDATED: f32 = 0.003;
 /// With at most this many open requests, an unknown one is simply each of them.
 const FEW_REQUESTS: f32 = 4.0;
-/// A node that turns to another input has so many on each side weighed again, if they are in that much doubt.
-const STIRRED_NODES: Id = 3;
-const STIRRED_AMBIGUITY_MIN: f32 = 0.1;
 
 /// Messages go round short loops and count twice, so an edge's rivals are heard only to the power of three quarters.
 #[inline(always)]
@@ -102,7 +101,7 @@ impl Graph {
             let Some(&(id, rest)) = self.cells.get(list).filter(|cell| cell.0 != since) else { break };
             if self.nodes.get(id).is_some_and(|node| !node.standing.is_spent) {
                 self.weigh_stances(id);
-                self.stale[id][FUTURE] = true;
+                self.stale[id][FUTURE] += self.labels[id][PAST].of(request);
             }
             list = rest;
         }
@@ -181,7 +180,7 @@ impl Graph {
             edge.messages[1 - SIDE] = if message < 1e18 { message } else { 1e18 };
             let earlier = std::mem::replace(&mut edge.belief, bid * per_total);
             let moved = (edge.belief - earlier).abs() + change.unwrap_or(0.0) * edge.belief;
-            graph.stale[edge.ends[SIDE]][1 - SIDE] |= moved > TOLERANCE;
+            graph.stale[edge.ends[SIDE]][1 - SIDE] += if moved > CHANGE_MIN { moved } else { 0.0 };
         });
         total + rest
     }
@@ -204,12 +203,12 @@ impl Flow {
     pub(super) fn propagate(&mut self, sum: &mut Sum) {
         for sweep in 0..self.breadth.sweeps {
             for id in self.graph.attached().filter(|_| sweep > 0) {
-                if std::mem::take(&mut self.graph.stale[id][PAST]) {
+                if self.graph.stale[id][PAST] > TOLERANCE {
                     self.update::<PAST>(id, sum);
                 }
             }
             for id in self.graph.attached().rev() {
-                if std::mem::take(&mut self.graph.stale[id][FUTURE]) {
+                if self.graph.stale[id][FUTURE] > TOLERANCE {
                     self.update::<FUTURE>(id, sum);
                 }
             }
@@ -218,6 +217,7 @@ impl Flow {
 
     fn update<const SIDE: usize>(&mut self, id: NodeId, sum: &mut Sum) {
         let Node { message, is_anchor, .. } = self.graph.nodes[id];
+        self.graph.stale[id][SIDE] = 0.0;
         if self.graph.nodes[id].is_pipelined {
             self.graph.follow_packet(id, SIDE);
         }
@@ -237,17 +237,11 @@ impl Flow {
             self.graph.nodes[id].surroundings = 0;
             self.follow_lag(id);
             self.graph.push::<PAST>(&self.model.plans, id, Some(0.0));
-            self.graph.stale[id][PAST] = true;
+            self.graph.stale[id][PAST] = STALE;
         }
         let (graph, node) = (&self.graph, &self.graph.nodes[id]);
         let input = answered_input(graph.edges_of(node, PAST).map(|(_, edge)| (edge.input, edge.belief)));
-        if input != std::mem::replace(&mut self.graph.nodes[id].input, input) {
-            let held = self.graph.attached();
-            for near in id.saturating_sub(STIRRED_NODES).max(held.start)..held.end.min(id + 1 + STIRRED_NODES) {
-                self.graph.stale[near][FUTURE] |=
-                    near != id && self.graph.nodes[near].ambiguity > STIRRED_AMBIGUITY_MIN;
-            }
-        }
+        self.graph.nodes[id].input = input;
     }
 
     /// Weighs a node's edges again by the inputs that its neighbours answer.

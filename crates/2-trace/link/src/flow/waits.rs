@@ -24,6 +24,10 @@ const PRIOR: Prior = Prior {
 const INPUTS_MAX: usize = 64;
 /// A class teaches at most this often.
 const LESSON_NS: u64 = 10 * MILLISECOND_NS as u64;
+/// That doubles, a few times, with every so many lessons in which under this share of its waits were fixed.
+const VAIN_LESSONS: u32 = 50;
+const DOUBLINGS_MAX: u32 = 5;
+const SHARP_SHARE_MIN: f32 = 0.05;
 const CLASSES_MAX: usize = 64;
 /// Some calls of the class may follow a wait that is not fixed.
 const REST_MIN: f32 = 0.03;
@@ -36,6 +40,8 @@ const DUE_WEIGHT_MIN: f32 = 0.2;
 struct Waited {
     ties: Ties<()>,
     taught_ns: i64,
+    /// Since it last had a fixed wait.
+    vain_lessons: u32,
     last_ns: Option<i64>,
     /// They may be few of the class's calls, and must bid for no more.
     interval_us: Share,
@@ -83,11 +89,15 @@ impl Waits {
         if let Some(last_ns) = waited.last_ns.replace(output.at_ns) {
             waited.interval_us.add_fading(1.0, (output.at_ns - last_ns).clamp(0, SECOND_NS) as f32 / 1e3, MEMORY_CALLS);
         }
-        let is_due = waited.taught_ns.abs_diff(output.at_ns) > LESSON_NS;
+        let is_due = waited.taught_ns.abs_diff(output.at_ns)
+            > LESSON_NS << (waited.vain_lessons / VAIN_LESSONS).min(DOUBLINGS_MAX);
         if is_due && self.inputs.front().is_some_and(|first| output.at_ns - first.0 > 2 * WAIT_NS_MIN) {
             waited.taught_ns = output.at_ns;
             let anchors = Vec::from_iter(self.inputs.iter().map(|input| self.anchor(output, input.0)));
-            self.classes.entry(output.class).or_default().ties.learn(&anchors, 1e3 * interval_us, &PRIOR);
+            let waited = self.classes.entry(output.class).or_default();
+            waited.ties.learn(&anchors, 1e3 * interval_us, &PRIOR);
+            waited.vain_lessons =
+                if waited.ties.sharp_share(()) > SHARP_SHARE_MIN { 0 } else { waited.vain_lessons.saturating_add(1) };
         }
     }
 
