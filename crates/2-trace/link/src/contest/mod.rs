@@ -131,7 +131,9 @@ impl Contest {
     }
 
     fn is_challenge_due(&mut self, window: &Window, round: Round) -> bool {
+        let is_lost = self.flow_leads && self.flow.as_ref().is_some_and(|flow| flow.is_lost_in_runs());
         let leader = Leader {
+            is_lost,
             accuracy: self.expected_accuracy(),
             calls: window.tally.linked_calls + window.tally.lone_calls,
             is_searching: !self.flow_leads && !self.search.is_routine(),
@@ -140,7 +142,7 @@ impl Contest {
             has_hard_bursts: self.start.has_hard_bursts,
             has_evidence: self.flow_leads && self.start.has_evidence(),
         };
-        self.schedule.is_due(leader, round) && !self.is_fixed && !self.needs_flow()
+        self.schedule.is_due(leader, round) && !self.is_fixed && (is_lost || !self.needs_flow())
     }
 
     fn needs_flow(&self) -> bool {

@@ -43,6 +43,8 @@ pub struct Leader {
     /// It is the full search, and not the cheap one or the flow.
     pub is_searching: bool,
     pub is_routine: bool,
+    /// It has a plan that it cannot mend, whatever it expects.
+    pub is_lost: bool,
     pub has_full_pool: bool,
     /// Many of its recent calls have evidence, which the flow reads better.
     pub has_evidence: bool,
@@ -99,7 +101,7 @@ impl Schedule {
             false if leader.has_hard_bursts => leader.accuracy < HOPELESS_MAX,
             false => leader.accuracy > FAILING_MAX,
         };
-        if !is_in_doubt || is_spared() {
+        if !is_in_doubt || !leader.is_lost && is_spared() {
             return false;
         }
         // In a crowd each second of a fall counts.

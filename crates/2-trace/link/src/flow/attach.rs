@@ -1,7 +1,7 @@
 //! Gives each node, in order of time, its stances and its edges from the few likeliest predecessors.
 
 use super::gaps::bin;
-use super::graph::{STALE, Arc, Edge, FUTURE, Gate, GateId, Message, NEVER_NS, Node, NodeId, PAST, RequestId, Stance};
+use super::graph::{Arc, Edge, FUTURE, Gate, GateId, Message, NEVER_NS, Node, NodeId, PAST, RequestId, STALE, Stance};
 use super::labels::{Labels, STANCES_MAX, Sum};
 use super::lag::answered_input;
 use super::learn::Forecast;

@@ -4,7 +4,7 @@
 //! long wait. The request's own list of nodes finds it without a search.
 
 use super::Flow;
-use super::graph::{STALE, Arc, Edge, FUTURE, Message, NodeId, PAST, RequestId};
+use super::graph::{Arc, Edge, FUTURE, Message, NodeId, PAST, RequestId, STALE};
 use super::labels::Label;
 use super::order::context;
 use super::propagate::HOLDER_MIN;

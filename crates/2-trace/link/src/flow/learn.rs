@@ -36,6 +36,9 @@ const IDLE_WEAKNESS_MIN: f32 = -1.0;
 const LOOSE_SHARE_MIN: f32 = 0.003;
 const RUN_MAX: usize = 64;
 const MEMORY_LOOSE_CALLS: f32 = 1000.0;
+/// The share of lessons from runs with no owner reaches 0.1 in a cold crowd that finds its plan, and 0.4 in one that does not.
+const UNOWNED_SHARE_MAX: f32 = 0.2;
+const MEMORY_UNOWNED: f32 = 2000.0;
 
 /// What timing alone foresaw of one edge.
 #[derive(Clone, Copy)]
@@ -116,6 +119,12 @@ fn learn_swapped(graph: &Graph, plans: &mut Plans, from: &Node, [first, second]:
 }
 
 impl Flow {
+    /// Whether much of the traffic lies in runs that no request owns. Such a plan has no way into the run or out of it, so no
+    /// lesson mends it, and a new flow that starts amid the crowd finds the same.
+    pub fn is_lost_in_runs(&self) -> bool {
+        self.unowned.leaning_on(0.0, MEMORY_UNOWNED / 10.0) > UNOWNED_SHARE_MAX
+    }
+
     /// The share of a class's calls that begin background work. A few strays do not earn it.
     pub(super) fn background_share(&self, call: &Node) -> f32 {
         let traits = &self.model.classes[call.class];
@@ -248,10 +257,12 @@ impl Flow {
                 && was_prompt();
             let is_slow = gap >= slow_bin && !self.waits.are_fixed(node.class) && !is_retry && !is_last_wait;
             // A crowd's short loops can be pieced together into an endless one, which belongs to no request and would teach itself.
-            let is_in_loop = trigger != Trigger::Sent && plans[state].place.prolongs_run(node.class);
-            let is_background = plans[state].place.method == BACKGROUND;
+            let place = plans[state].place;
+            let is_in_run = place.method != BACKGROUND && place.prolongs_run(node.class);
+            let owned = if is_in_run { node.verdict.claimed() } else { 1.0 };
+            self.unowned.add_fading(belief, belief * (1.0 - owned), MEMORY_UNOWNED);
             let weight = belief
-                * if is_in_loop && !is_background { node.verdict.claimed() } else { 1.0 }
+                * if trigger == Trigger::Sent { 1.0 } else { owned }
                 * node.clarity
                 * f32::from(looseness == 0.0 || is_retry)
                 * if is_slow { SLOW_WEIGHT } else { 1.0 };

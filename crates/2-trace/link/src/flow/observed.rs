@@ -12,7 +12,7 @@ use reqpath_records::{Kin, Kind, Rule, Span, SpanId};
 use super::Flow;
 use super::classes::Traits;
 use super::decide::Link;
-use super::graph::{STALE, Message, Node, NodeId, PAST, RequestId};
+use super::graph::{Message, Node, NodeId, PAST, RequestId, STALE};
 use super::ring::NONE;
 use crate::share::Share;
 

@@ -3,7 +3,7 @@
 //! A client that pipelines gathers a whole turn's calls in one buffer. Their time then says little, but their bytes keep the order
 //! of the inputs that set them off. So a packet is a hidden Markov chain over those inputs, whose messages weigh its calls' edges.
 
-use super::graph::{STALE, Edge, Graph, Node, NodeId, PAST};
+use super::graph::{Edge, Graph, Node, NodeId, PAST, STALE};
 use super::pace::PIPELINED_MEMORY_OUTPUTS;
 use super::ring::NONE;
 

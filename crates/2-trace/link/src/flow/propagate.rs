@@ -5,8 +5,8 @@
 
 use super::Flow;
 use super::gaps::bin;
-use super::graph::{STALE, 
-    Arc, Clues, Edge, EdgeId, FUTURE, Graph, Message, Node, NodeId, PAST, Request, RequestId, Stance, Verdict,
+use super::graph::{
+    Arc, Clues, Edge, EdgeId, FUTURE, Graph, Message, Node, NodeId, PAST, Request, RequestId, STALE, Stance, Verdict,
 };
 use super::labels::{Key, Label, Labels, STANCES_MAX, Sum, Summand, TINY};
 use super::lag::answered_input;
@@ -18,9 +18,11 @@ pub const STOP: f32 = 9.1e-6;
 /// No message is surer than this.
 const HUMILITY: f32 = 8.1e-5;
 /// A node is updated once the beliefs in its edges on one side have changed by this much in all, leaving out the least changes.
-/// A change of labels counts for the last part of one.
-const TOLERANCE: f32 = 0.15;
+/// The second holds if this share of the calls name a span, which keeps their chains from drifting.
+const TOLERANCES: [f32; 2] = [0.06, 0.15];
+const ANCHORED_SHARE_MIN: f32 = 0.05;
 const CHANGE_MIN: f32 = 0.005;
+/// A change of labels counts for this much of one.
 const LABEL_CHANGE_WORTH: f32 = 0.23;
 /// The least label that makes a node one of a request's holders.
 pub const HOLDER_MIN: f32 = 0.03;
@@ -201,14 +203,15 @@ impl Graph {
 impl Flow {
     /// Sweeps back and forth. Only nodes beside a change are visited, so the work follows the doubt.
     pub(super) fn propagate(&mut self, sum: &mut Sum) {
+        let tolerance = TOLERANCES[usize::from(self.named.leaning_on(0.0, 1.0) > ANCHORED_SHARE_MIN)];
         for sweep in 0..self.breadth.sweeps {
             for id in self.graph.attached().filter(|_| sweep > 0) {
-                if self.graph.stale[id][PAST] > TOLERANCE {
+                if self.graph.stale[id][PAST] > tolerance {
                     self.update::<PAST>(id, sum);
                 }
             }
             for id in self.graph.attached().rev() {
-                if self.graph.stale[id][FUTURE] > TOLERANCE {
+                if self.graph.stale[id][FUTURE] > tolerance {
                     self.update::<FUTURE>(id, sum);
                 }
             }
