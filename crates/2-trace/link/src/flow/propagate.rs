@@ -19,7 +19,7 @@ pub const STOP: f32 = 9.1e-6;
 const HUMILITY: f32 = 8.1e-5;
 /// A node is updated once the beliefs in its edges on one side have changed by this much in all, leaving out the least changes.
 /// The second holds if this share of the calls name a span, which keeps their chains from drifting.
-const TOLERANCES: [f32; 2] = [0.06, 0.15];
+const TOLERANCES: [f32; 2] = [0.1, 0.15];
 const ANCHORED_SHARE_MIN: f32 = 0.05;
 const CHANGE_MIN: f32 = 0.005;
 /// A change of labels counts for this much of one.
