@@ -59,7 +59,8 @@ interface Backend {
             };
         }
         if (name.equals("apache")) {
-            var client = HttpClients.custom().setMaxConnTotal(4000).setMaxConnPerRoute(4000).build();
+            // A virtual thread that waits for a full pool keeps its carrier on Java 21, so the service would deadlock.
+            var client = HttpClients.custom().setMaxConnTotal(12_000).setMaxConnPerRoute(12_000).build();
             return (url, mark) -> client.execute(RequestBuilder.get(url).addHeader("X-Mark", mark).build(), new BasicResponseHandler());
         }
         return new Jdk();
