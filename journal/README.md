@@ -208,6 +208,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [A workload as hard as production](production-workload.md)
 - [An independent check of the promises under leases](promise-check.md): *record*
 - [An independent check of the promises under the live pipeline and declared coverage](promise-check-lanes.md): *record*
+- [An independent check of the promises of 0.3.0](promise-check-0.3.md): *record*
 - [Faults on real processes](real-faults.md)
 - [The scoreboard](scoreboard.md)
 - [Sweeps of new seeds](seed-sweeps.md): *record*

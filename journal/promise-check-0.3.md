@@ -1,0 +1,48 @@
+# An independent check of the promises of 0.3.0
+
+A model that wrote none of the code checked the release build of `0660cc07`.
+
+## Promises
+
+1. Acknowledged spans survive a crash or a cut.
+2. Every span is stored once or counted.
+3. Trees nest.
+4. A trace is final within 10 s or marked, and never changes. A complete one takes no known host for unmonitored.
+5. At 500 requests at once, 90% of links are right.
+
+Also, answers that lack data say so, and confirmed rules reach agents.
+
+## Method
+
+Real nodes ran over TLS in network namespaces, with simulated hosts and four live agents. Every shipment, acknowledgement and read was recorded and judged.
+Nodes and agents were killed, paused and cut off, while rules were set every 3 s. Stolen processor time was mocked.
+
+The checker caught five planted flaws: a span lost, doubled or outside its parent, a parted complete trace, and a changed trace.
+Its corrections, for stale answers and named hosts, had no second reader.
+
+| Seed | Nodes | Faults | Spans | Traces | Counted drops | Particular |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7101 | 3 | 16 | 209,713 | 14,185 | 0 | Long requests |
+| 7102 | 6 | 31 | 250,302 | 16,577 | 23 | Zones, steal, a new agent |
+| 7103 | 5 | 38 | 251,139 | 16,547 | 21 | Overlapping faults |
+| 7104 | 4 | 29 | 174,934 | 12,173 | 15 | Steal |
+| 7105 | 3 | 11 | 7,359 | 1,816 | 11 | Live agents only |
+| 7106 | 5 | 48 | 173,982 | 12,154 | 16 | A new agent |
+| 7107 | 6 | 7 | 238,620 | 15,315 | 0 | Old and empty disks |
+| 7108 | 3 | 9 | 2,427,046 | 80,655 | 121 | 30,000 spans a second |
+
+No acknowledged span was lost or doubled, every tree nested, and no final trace changed. No answer hid missing data, and all 380 changes of rules held.
+
+## Finds
+
+**An outdated proof lets damaged traces pass as complete** (promise 4). A host with kept connections through a NAT or virtual IP gains an agent, which is killed 2.4 s later.
+Then 13 to 26 of 50 to 69 requests that lacked their callers were complete, in four of four runs. Those inspected were rated 0.999, with no note.
+
+After 15 s, one of two runs still showed it. None did after 70 s, on one node, with a cut for the kill, or with an agent from the start.
+`0bafb08d` has it too. By reading, an ordinary join does not retract a connection's proof, so other workers keep it.
+
+**A search by `instance` finds more than the manual says.** Eight searches gave incomplete traces whose successful call only names that instance as its callee.
+
+## Not checked
+
+Promise 5, probes, S3, power loss, full disks, clocks, retention, backups, overload and the placement of blobs.
