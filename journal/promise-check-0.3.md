@@ -41,7 +41,10 @@ Then 13 to 26 of 50 to 69 requests that lacked their callers were complete, in f
 After 15 s, one of two runs still showed it. None did after 70 s, on one node, with a cut for the kill, or with an agent from the start.
 `0bafb08d` has it too. By reading, an ordinary join does not retract a connection's proof, so other workers keep it.
 
-**A search by `instance` finds more than the manual says.** Eight searches gave incomplete traces whose successful call only names that instance as its callee.
+That was fixed afterwards: a join through a front now takes the proof back on every worker. Three runs then had none complete of 57 to 82, while the former build beside them had 8 of 62.
+The eight runs above were not repeated.
+
+**A search by `instance` finds more than the manual says.** Eight searches gave incomplete traces whose successful call only names that instance as its callee. The manual was corrected.
 
 ## Not checked
 

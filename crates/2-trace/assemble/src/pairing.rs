@@ -165,6 +165,8 @@ pub(crate) fn route_lesson(
     fleet: &Fleet,
 ) -> Option<RouteLesson> {
     let translated = peer_of(span) != other.local;
+    // Behind a front, only a join can tell that the other end of a proven connection has gained an agent.
+    let mistaken = mistaken || translated && fleet.routes.proven.get(span).is_some();
     if !(sampled || mistaken || translated) {
         return None;
     }
