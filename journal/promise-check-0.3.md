@@ -41,8 +41,10 @@ Then 13 to 26 of 50 to 69 requests that lacked their callers were complete, in f
 After 15 s, one of two runs still showed it. None did after 70 s, on one node, with a cut for the kill, or with an agent from the start.
 `0bafb08d` has it too. By reading, an ordinary join does not retract a connection's proof, so other workers keep it.
 
-That was fixed afterwards: a join through a front now takes the proof back on every worker. Three runs then had none complete of 57 to 82, while the former build beside them had 8 of 62.
+That was fixed in part: a join through a front now takes the proof back on every worker. Three runs then had none complete of 57 to 82, while the former build beside them had 8 of 62.
 The eight runs above were not repeated.
+In a test's scene, an agent that missed its first calls and then reported for 5 s left 35 damaged traces complete before, and none after. One that reported for 1.5 s left 75 before and 81 after, and that is a known issue.
+The guess is that the missed calls prove their connections late, after the join took the proof back.
 
 **A search by `instance` finds more than the manual says.** Eight searches gave incomplete traces whose successful call only names that instance as its callee. The manual was corrected.
 

@@ -171,6 +171,33 @@ fn an_agent_that_is_installed_behind_a_nat_is_waited_for_on_its_old_connections(
     assert_eq!(traces.iter().filter(|trace| trace.is_complete() && trace.spans.len() == 2).count(), 499);
 }
 
+/// Host 2 calls through a NAT on 50 connections. Its agent starts at call 1000, reports these calls, and dies.
+fn assert_missed_after_reporting(calls: Range<u32>) {
+    let sides = |number: u32| {
+        let [client, server] = behind_nat(call(number, 2, 1, 20 * i64::from(number), 20 * i64::from(number) + 5));
+        let server = Span { peer: Endpoint { port: 1 + number as u16 % 50, ..server.peer }, ..server };
+        [calls.contains(&number).then(|| lone(client)), Some(request(server, &[]))]
+    };
+    let running_ns = START_NS + 20 * SECOND_NS..=START_NS + 20 * i64::from(calls.end) * MILLISECOND_NS;
+    let is_running = |it: &mut HostProgress| it.host != host_name(2) || running_ns.contains(&it.watermark_ns);
+    let traces = assemble_inputs(shipped((1..1800).flat_map(sides).flatten().collect(), is_running));
+    assert_eq!(traces.iter().filter(|trace| trace.spans.len() == 2).count(), calls.len());
+    let after_death = traces.iter().filter(|trace| trace.root().span.start_ns > *running_ns.end());
+    assert!(after_death.clone().count() > 200);
+    after_death.for_each(|trace| assert_marked_unless_it_has(2, trace));
+}
+
+#[test]
+fn a_new_agent_that_dies_behind_a_nat_is_missed_on_its_old_connections() {
+    assert_missed_after_reporting(1251..1500);
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_new_agent_that_dies_just_after_its_first_joins_is_missed_behind_a_nat() {
+    assert_missed_after_reporting(1051..1125);
+}
+
 #[test]
 fn a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied() {
     // Host 3 has used the NAT all along. Host 2 calls in second 10, and is first heard in second 20.
