@@ -40,3 +40,18 @@ Raising those groups helped little, because a woken service finds no idle core, 
 - Tests that read no real clock are most of the work. They start as soon as they are built, under `SCHED_IDLE`, and so fill the cores that the end of the release build and the live checks leave empty.
 - Each seed is a test of its own. A sweep used to start a thread for every core, beside the other tests.
 - `probes`, `mixed`, `upgrade` and `tls` judge timing, and keep their quiet stages.
+
+## A guest that panicked while it booted
+
+One run of `kernels` failed 0.7 s into the boot of Linux 6.12, before any code of ours. The panic was in `kmalloc`, just after a `cmpxchg16b`. `EFLAGS` was `c103ab42` and `RDI` ended in `c103a940`: the flags held a pointer.
+
+qemu 7.2 calls that instruction's helper without first storing which operation last set the flags. The helper then takes that operation's operand for the flags themselves. The next arithmetic overwrites them, so only an interrupt in between is fatal.
+
+| Tried | Result |
+| --- | --- |
+| Eight guests that each made and closed a million pipes, half of them without the instruction | No panic. Chance alone does not show it |
+| `popf`, `add`, `xor`, `cmpxchg16b`, `pushf` in a guest | Right flags, `246`: the emulator had dropped the operand as dead |
+| The same, with a load from memory after the `add`, as in `kmalloc` | **Flags of `12340242`, from the operand `12340000`** |
+| The same with `-cpu max,-cx16` | The instruction is illegal, and the kernel boots without it. **Taken** |
+
+A newer qemu would do too, but Debian 12's is the one that most machines have.
