@@ -565,7 +565,7 @@ impl<'a> LoneSpan<'a> {
     }
 
     /// Its other side may have been given up at its deadline, and forgotten since.
-    fn may_be_forgotten(&self) -> bool {
+    pub fn may_be_forgotten(&self) -> bool {
         let (fleet, ended_ns, deadline_ns) = (self.fleet, self.ended_ns(), self.others_deadline_ns());
         // Its join partition may have moved, or it may have been linked again after it had met that side.
         let [view_ns, _] = fleet.view_began_ns();

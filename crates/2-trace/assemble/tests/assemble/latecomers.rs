@@ -130,6 +130,31 @@ fn a_sealed_call_that_a_next_owner_announces_as_open_is_still_named_by_its_calle
     assert_eq!((outline(&traces), traces[0].caused_by.map(|cause| cause.span)), (vec!["3".into()], Some(SpanId(2))));
 }
 
+/// One side was sealed before the worker began in second 3. The batch with its end is written off, so its next owner only
+/// announces it as open. The other side's host may have been unknown when that happened.
+#[test]
+fn a_side_whose_end_is_never_read_again_is_not_called_missing_if_it_may_be_sealed() {
+    let [client, server] = behind_nat(call(1, 1, 2, 1000, 1010));
+    let of_callee = (client, request(server, &[]), ["3 caller_missing:h1", "3 caller_apart"]);
+    let of_caller = (server, lone(client), ["2 callee_missing:h2", "2 sealed_apart"]);
+    for (open, fragment, expected) in [of_callee, of_caller] {
+        let [open_host, host] = if open.kind == Kind::Client { [1, 2] } else { [2, 1] };
+        for (contact_s, expected) in [0, 3].into_iter().zip(expected) {
+            let traces = play(3..30, |worker_id, second| {
+                if second == 3 {
+                    let since_ns = at_ns(contact_s);
+                    worker_id.know(KnownHost { name: host_name(host), since_ns, gone_ns: None, addresses: Vec::new() });
+                }
+                let (_, mut linked) = batch(open_host, at_ns(second), Vec::new());
+                linked.unfinished.extend((second == 4).then_some(Span { end_ns: None, ..open }));
+                worker_id.accept(&[&linked]);
+                report(worker_id, host, second, (second == 5).then(|| fragment.clone()));
+            });
+            assert_eq!(outline(&traces), [expected]);
+        }
+    }
+}
+
 /// The call waits for its callee's host, which is behind. Its own host's next owner has lost the checkpoint.
 #[test]
 fn a_lenders_call_is_still_sealed_after_a_next_owner_has_written_it_off() {
