@@ -54,7 +54,7 @@ impl Accounts {
             losses: host_state.loss_periods(),
             capture_losses: host_state.capture_losses.periods().to_vec(),
             long_requests: host_state.long_requests.0.iter().copied().chain(host_state.overdue(now_ns)).collect(),
-            held_calls: host_state.work.held_calls.at(now_ns),
+            held_calls: host_state.held_calls(now_ns),
         });
         let pending: u64 = host_states.hosts.values().map(|host_state| host_state.pending()).sum();
         // Host states that lack receipts take sealed spans for pending.

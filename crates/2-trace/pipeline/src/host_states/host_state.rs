@@ -28,6 +28,7 @@ use super::long_requests::LongRequests;
 use super::losses::Losses;
 use super::salt::{Salted, Window};
 use super::saved::in_runs;
+use super::unsure_calls::UnsureCalls;
 use crate::clashing_agents::ClashingAgents;
 use crate::detached::Detached;
 use crate::ordinals::Ordinals;
@@ -107,6 +108,8 @@ pub(crate) struct HostState {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) retired_ns: Option<i64>,
     pub long_requests: LongRequests,
+    #[serde(with = "packed", skip_serializing_if = "UnsureCalls::is_empty")]
+    pub unsure_calls: UnsureCalls,
     /// The latest [parting](BatchArrival::is_parting), and its stream as its agent calls it.
     pub(super) parting: Option<(StreamId, BatchId)>,
     pub(super) copies: Copies,
@@ -582,6 +585,7 @@ impl HostState {
         // A later batch stays, since a new linker learns from it which of the spans listed as open are sealed.
         self.forget_linked(|batch, sealed| sealed.count_missing(batch.ordinals.clone()) == 0);
         let sealed = &self.sealed;
+        self.unsure_calls.forget(sealed);
         let first_pending = sealed.missing(0..self.next_ordinal).next();
         self.former_clocks.forget_before(first_pending.unwrap_or(self.next_ordinal));
         self.dedup_candidates.forget_before(first_pending.unwrap_or(self.next_ordinal));

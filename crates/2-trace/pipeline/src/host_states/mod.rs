@@ -21,6 +21,7 @@ mod recount;
 mod released;
 mod salt;
 mod saved;
+mod unsure_calls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::DerefMut;

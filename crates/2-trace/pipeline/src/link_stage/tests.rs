@@ -1,13 +1,13 @@
 use reqpath_link::{InstanceReport, Library};
 use reqpath_records::{
-    Batch, ClockAnchor, Endpoint, FormerClock, Fragment, Instance, Kind, Linked, Parentless, Rating, Span, SpanId,
-    Stuck, WorkerIds,
+    Batch, Call, ClockAnchor, Endpoint, FormerClock, Fragment, HostProgress, Inference, Instance, Kind, Linked,
+    Parentless, Rating, Span, SpanId, Stuck, WorkerIds,
 };
 
 use rustc_hash::FxHashSet;
 
 use super::*;
-use crate::host_states::identity;
+use crate::host_states::{HostState, identity};
 use crate::library::SharedLibrary;
 use crate::linking::job::Output;
 
@@ -122,6 +122,32 @@ pub(crate) fn link_with_some_gone(
 
 fn ordinals(spans: impl IntoIterator<Item = Span>) -> Vec<u64> {
     spans.into_iter().map(|span| span.ordinal).collect()
+}
+
+/// Its request's tree waits for a long one. A worker that links it again may make it a trace of its own.
+#[test]
+fn an_unsure_call_makes_answers_about_its_time_partial_from_when_it_is_due_until_it_is_sealed() {
+    let held = |host_state: &Host, age_s| host_state.held_calls(START_NS + age_s * SECOND_NS);
+    for (confidence, is_told) in [(0.8, true), (0.95, false)] {
+        let calls = vec![Call::new(call(0), Inference { confidence, runners_up: Box::default() })];
+        let request = Span { kind: Kind::Server, ..call(1) };
+        let fragments = vec![Fragment::Request { request, calls, confidence: Rating::CERTAIN }];
+        let linked = Linked { fragments, ..Linked::with(HostProgress::new("host".into())) };
+        let mut owner = Host::default();
+        step(&mut owner, Output { linked: Some(linked), ..Output::default() });
+        let saved = reqpath_platform::tagged::compress(reqpath_platform::tagged::encode(&owner.host_state));
+        let mut heir = Host::from(reqpath_platform::tagged::decode::<HostState>(&saved).unwrap());
+        for host_state in [&mut owner, &mut heir] {
+            host_state.forget_sealed(START_NS);
+            assert_eq!(held(host_state, 7), None);
+            let period_ns = held(host_state, 9).map(|it| [it.from_ns - START_NS, it.until_ns - START_NS]);
+            assert_eq!(period_ns, is_told.then_some([-SECOND_NS, 2 * SECOND_NS]));
+            host_state.sealed.insert(0);
+            assert_eq!(held(host_state, 9), None);
+            host_state.forget_sealed(START_NS);
+            assert!(host_state.unsure_calls.is_empty());
+        }
+    }
 }
 
 /// Its agent may be cut off, and a next owner begins to link only with a batch.

@@ -43,6 +43,6 @@ impl HeldCalls {
     }
 }
 
-fn union(one: CaptureGap, other: CaptureGap) -> CaptureGap {
+pub(super) fn union(one: CaptureGap, other: CaptureGap) -> CaptureGap {
     CaptureGap { from_ns: one.from_ns.min(other.from_ns), until_ns: one.until_ns.max(other.until_ns) }
 }
