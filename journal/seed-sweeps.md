@@ -144,3 +144,11 @@ Of 2,250 new seeds from 840,000, 8,400,000, 10,840,000, 20,840,000 and 30,840,00
 | 10,840,490 | A call through a NAT was sealed before its callee's host was known. The batch with its end was written off, so its next owner announced it as open, and it seemed to vanish. That path had a rule of its own for what may be sealed, which lacked the first contact | It asks as a lone span does, for either side. `a_side_whose_end_is_never_read_again_is_not_called_missing_if_it_may_be_sealed` |
 
 With those mends, 2 of 81 further seeds from 8,600,000 failed, and both fail on `4ae32535` too. 8,600,032 misdates a trace by an hour, and 8,600,041 shows a running agent as stopped. Neither was traced.
+
+## Sweeps with `--exact` from `0bbdc486` on
+
+A seed costs about 8 CPU seconds on a loaded machine. Each hundred has 36 with faults of nodes, 40 with troubled agents, 9 operators' scenarios, 5 strains, 3 overloads, 4 outages or clashes of names, and 3 recoveries.
+
+| Seed | Cause | Now |
+| --- | --- | --- |
+| 55,510,102 | Two agents began under one name. Until the first one's next batch, the second passed for its restart, with a loss of 300 µs between | A run that was surely capturing before another's last watermark does not follow it. One that began later still does for a moment, as it leaves the evidence of a restart. `a_new_run_leaves_a_period_unless_it_was_surely_capturing_before_the_last_one_ended` |

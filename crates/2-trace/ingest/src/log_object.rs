@@ -185,6 +185,7 @@ fn arrival(
         let open_for_s =
             NonZeroU16::new((watermark_ns.saturating_sub(opened_ns).clamp(0, REQUEST_NS_MAX) / SECOND_NS) as u16);
         let anchor = read.iter().flatten().find_map(|read| read.anchor);
+        let run_began_by_ns = read.iter().flatten().find_map(run_began_by_ns);
         let taken = match read {
             Some(Ok(read)) if read.is_greeting() || is_due => {
                 let watermark_ns = read.cluster_watermark_ns();
@@ -212,6 +213,7 @@ fn arrival(
             began_ns,
             anchor,
             open_for_s,
+            run_began_by_ns,
         });
     }
     let (taken, left) = shipment.batches.split_at(batches.len());
@@ -225,6 +227,11 @@ fn arrival(
 }
 
 /// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.
+fn run_began_by_ns(batch: &Batch) -> Option<i64> {
+    let (coverage, anchor) = (batch.coverage.as_ref().filter(|it| it.from_ns == it.began_ns)?, batch.anchor?);
+    Some(coverage.began_ns.saturating_sub(anchor.offset_ns).saturating_add(anchor.uncertainty_ns.max(0)))
+}
+
 fn examine(
     encoded: &EncodedBatch,
     host: Name,

@@ -59,6 +59,9 @@ pub struct BatchArrival {
     /// The age of the oldest span that was still open at its watermark, rounded down.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub open_for_s: Option<NonZeroU16>,
+    /// Only of the first batch of an agent's run: the cluster time by which that was surely capturing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub run_began_by_ns: Option<i64>,
 }
 
 impl BatchArrival {
@@ -73,6 +76,7 @@ impl BatchArrival {
             began_ns: 0,
             anchor: None,
             open_for_s: None,
+            run_began_by_ns: None,
         }
     }
 

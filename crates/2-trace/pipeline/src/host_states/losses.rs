@@ -1,7 +1,7 @@
 //! When a host lost spans. Agents' counts have no times, so these come from what each arrival changes.
 
 use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS, Taken};
-use reqpath_records::{CaptureGap, HostProgress, Lapse, Overtaken, SECOND_NS, StreamId, Uncovered};
+use reqpath_records::{CaptureGap, ClockAnchor, HostProgress, Lapse, Overtaken, SECOND_NS, StreamId, Uncovered};
 use serde::{Deserialize, Serialize};
 
 use super::ahead::Origin;
@@ -24,6 +24,17 @@ struct Left {
     reached_ns: i64,
     /// When the stream began that may have taken its place.
     followed_ns: i64,
+    /// Of `reached_ns`, if its batch had an anchor.
+    #[serde(default)]
+    uncertainty_ns: Option<i64>,
+}
+
+impl Left {
+    /// A run that was capturing before this stream's last watermark is another agent's, and leaves no gap after it.
+    fn overlaps_run_of(&self, batch: &BatchArrival) -> bool {
+        let surely_reached_ns = |error_ns: i64| self.reached_ns.saturating_sub(error_ns + ClockAnchor::STEP_NS_MIN);
+        batch.run_began_by_ns.zip(self.uncertainty_ns).is_some_and(|(ns, error_ns)| ns < surely_reached_ns(error_ns))
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,6 +47,8 @@ pub(crate) struct Losses {
     holes: Vec<CaptureGap>,
     /// The stream of the last batch that was taken, and how far that reached.
     reached: Option<Reached>,
+    /// As in a [`Left`], with that batch's stream.
+    uncertainty_ns: Option<(StreamId, i64)>,
     /// Batches are missing after that.
     has_hole: bool,
     /// The last stream of a backlog that is shipped beside the present, with those two of its own, until its last batch is in.
@@ -115,6 +128,8 @@ impl Losses {
             Taken::Refused(_) => (batch.cluster_cut_ns().min(now_ns), true),
         };
         let has_hole = std::mem::take(&mut self.has_hole);
+        let uncertainty_ns = batch.anchor.map(|_| batch.uncertainty_ns());
+        let earlier_uncertainty_ns = std::mem::replace(&mut self.uncertainty_ns, uncertainty_ns.map(|ns| (stream, ns)));
         let Some((earlier, reached_ns)) = self.reached.replace((stream, until_ns)) else {
             match self.aside.and_then(|it| it.1).filter(|&(_, backlog_ns)| backlog_ns < until_ns) {
                 _ if !has_hole => {}
@@ -129,12 +144,15 @@ impl Losses {
             is_full || until_ns.saturating_sub(it.reached_ns) > limit_ns
         });
         if earlier != stream && self.left.iter().all(|it| it.stream != earlier) {
-            self.left.push(Left { stream: earlier, reached_ns, followed_ns: reached_ns });
+            let uncertainty_ns = earlier_uncertainty_ns.filter(|it| it.0 == earlier).map(|it| it.1);
+            self.left.push(Left { stream: earlier, reached_ns, followed_ns: reached_ns, uncertainty_ns });
         }
         let own = self.left.iter_mut().find(|it| it.stream == stream);
-        let own_ns = own.map(|own| std::mem::replace(&mut own.reached_ns, until_ns));
+        let own_ns =
+            own.map(|own| std::mem::replace(own, Left { reached_ns: until_ns, uncertainty_ns, ..*own }).reached_ns);
         if own_ns.is_none() && earlier != stream {
             let running = self.left.iter_mut().filter(|it| it.followed_ns <= it.reached_ns);
+            let running = running.filter(|it| is_branch || !it.overlaps_run_of(batch));
             // A branch's first batch has the snapshot's time, however much later its machine went back to that.
             running.for_each(|it| it.followed_ns = if is_branch { now_ns } else { until_ns });
         }

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU16;
 
-use reqpath_records::{CaptureGap, ClockAnchor, Lapse};
+use reqpath_records::{CaptureGap, ClockAnchor, Lapse, MILLISECOND_NS};
 
 use super::*;
 
@@ -40,6 +40,32 @@ fn the_time_of_a_restart_outlasts_any_number_of_later_ones_over_weeks() {
     let kept = host_states.through_checkpoint().host_state("h").loss_periods();
     let is_told = |ns: i64| kept.iter().any(|it| (it.from_ns..it.until_ns).contains(&ns));
     assert!(kept.len() <= 32 && (1..300).all(|start| is_told(at(start_s(start) - 10.0).time_ns)), "{kept:?}");
+}
+
+/// The first stream has reached second 10, and the second one's first batch 10.2.
+#[test]
+fn a_new_run_leaves_a_period_unless_it_was_surely_capturing_before_the_last_one_ended() {
+    for (began_by_s, uncertainty_ms, is_told) in [
+        (Some(9.9), Some(5), false),
+        (Some(9.9), Some(90), true),
+        (Some(9.9), None, true),
+        (Some(10.1), Some(5), true),
+        (None, Some(5), true),
+    ] {
+        let mut host_states = HostStates::of_all();
+        for (stream, second, began_by_s) in [(1, 10.0, None), (2, 10.2, began_by_s)] {
+            let (mut shipped, watermark_ns) = (arrival("h", stream, 0..1), at(second).time_ns);
+            shipped.batches[0] = BatchArrival {
+                anchor: uncertainty_ms.map(|ms: i64| ClockAnchor { offset_ns: 0, uncertainty_ns: ms * MILLISECOND_NS }),
+                run_began_by_ns: began_by_s.map(|second| at(second).time_ns),
+                ..BatchArrival::new(0, 10, watermark_ns, Taken::Stored { bytes: 0..1, watermark_ns })
+            };
+            host_states.enter(log_object(), at(second), Some(vec![shipped]));
+            host_states = host_states.through_checkpoint();
+        }
+        let periods = host_states.host_state("h").loss_periods();
+        assert_eq!(periods.len(), usize::from(is_told), "{began_by_s:?} {uncertainty_ms:?}");
+    }
 }
 
 #[test]
