@@ -59,8 +59,9 @@ interface Backend {
             };
         }
         if (name.equals("apache")) {
-            // A virtual thread that waits for a full pool keeps its carrier on Java 21, so the service would deadlock.
-            var client = HttpClients.custom().setMaxConnTotal(12_000).setMaxConnPerRoute(12_000).build();
+            // The pool has no limit. On Java 21 a virtual thread that waits for a connection keeps its carrier, and the
+            // threads that would return one then have none to run on.
+            var client = HttpClients.custom().setMaxConnTotal(Integer.MAX_VALUE).setMaxConnPerRoute(Integer.MAX_VALUE).build();
             return (url, mark) -> client.execute(RequestBuilder.get(url).addHeader("X-Mark", mark).build(), new BasicResponseHandler());
         }
         return new Jdk();
