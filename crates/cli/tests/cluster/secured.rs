@@ -54,9 +54,19 @@ fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
         let ledger = status("reader", &urls[2])?.ledger;
         (ledger.in_traces == ledger.captured && ledger.adds_up()).then_some(()).ok_or(format!("{ledger:?}"))
     });
-    let read = |what| run(dir, &format!("{what} --credentials reader.credentials --from {}", urls[1])).unwrap();
+    let read = |what: &str| run(dir, &format!("{what} --credentials reader.credentials --from {}", urls[1])).unwrap();
     assert!(read("search --id 203.0.113.1 --label namespace=prod").starts_with("TRACE"));
-    assert!(read("search --id 203.0.113.255").contains("never seen"));
+
+    // An id is denied only for a time in which the agents still ran, and only once nothing of that time is under way.
+    let newest: serde_json::Value = serde_json::from_str(&read("search --json --limit 1")).unwrap();
+    let running_until_ms = newest["traces"][0]["start_ms"].as_i64().unwrap() - 1000;
+    let denial = eventually(|| {
+        let answer = read(&format!("search --id 203.0.113.255 --until {running_until_ms}"));
+        if answer.starts_with("This id was not found, but") { Err(answer) } else { Ok(answer) }
+    });
+    assert!(denial.contains("never seen"), "{denial}");
+    let of_all_time = read("search --id 203.0.113.255");
+    assert!(of_all_time.starts_with("This id was") && !of_all_time.contains("key"), "{of_all_time}");
     let key = reqpath_access::ClientCredentials::load(&dir.join("agent.credentials")).unwrap().hash_key.unwrap();
     assert!(!read("export --out -").contains(&String::from(key)));
 }
