@@ -3,13 +3,31 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use reqpath_access::{Authority, ClientCredentials, Keys, Role, Rotation, Server};
 use reqpath_agent::{http_client, http_client_with};
 use reqpath_platform::{Handler, Network, Service, TcpNetwork};
 use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Holds the runtime's clock meanwhile. A handshake has 1.5 s, and a test that is kept from its core for that long would
+/// take the timeout for a refusal.
+async fn untimed<T>(work: impl Future<Output = T>) -> T {
+    let (_release, released) = std::sync::mpsc::channel::<()>();
+    tokio::time::pause();
+    // A paused clock leaps to the next timer unless a blocking task runs.
+    let held = tokio::task::spawn_blocking(move || released.recv_timeout(PATIENCE));
+    let result = tokio::select! {
+        biased;
+        _ = held => panic!("a call hangs"),
+        result = work => result,
+    };
+    tokio::time::resume();
+    result
+}
 
 struct Echo;
 
@@ -54,26 +72,23 @@ impl Node {
         self.keys.reload().unwrap();
     }
 
-    /// The first call may still find a connection that a change of credentials is closing. A busy machine can stall a
-    /// handshake past its limit, which is neither an answer nor a refusal.
+    async fn echoes(&self, caller: &TcpNetwork, bytes: usize) -> bool {
+        let (address, message) = (self.network.local_address().to_string(), Bytes::from(vec![7; bytes]));
+        let answer = untimed(caller.call(&address, Service::Blobs, vec![message.clone()], PATIENCE)).await;
+        answer.inspect_err(|cause| eprintln!("{cause}")).is_ok_and(|answer| answer == message)
+    }
+
+    /// The first call may still find a connection that a change of credentials is closing. The message fits a socket's
+    /// buffer, since the kernel closes a connection that stays full for 2 s.
     async fn answers(&self, caller: &TcpNetwork) -> bool {
-        let (address, large) = (self.network.local_address().to_string(), Bytes::from(vec![7; 1 << 20]));
-        let call = async || caller.call(&address, Service::Blobs, vec![large.clone()], Duration::from_secs(60)).await;
-        let _closing = call().await;
-        for _ in 0..5 {
-            let began = Instant::now();
-            let is_answered = call().await == Ok(large.clone());
-            if is_answered || began.elapsed() < Duration::from_secs(1) {
-                return is_answered;
-            }
-        }
-        panic!("every handshake stalled")
+        let _closing = self.echoes(caller, 1).await;
+        self.echoes(caller, 20 << 10).await
     }
 
     async fn status(&self, credentials: &ClientCredentials, method: &str, path: &str) -> Option<u16> {
         let request =
             http_client_with(credentials).unwrap().request(method.parse().unwrap(), format!("{}{path}", self.url));
-        request.send().await.ok().map(|answer| answer.status().as_u16())
+        untimed(request.send()).await.ok().map(|answer| answer.status().as_u16())
     }
 }
 
@@ -122,7 +137,7 @@ async fn a_token_goes_only_to_a_node_of_its_own_cluster_and_only_over_tls() {
 async fn only_nodes_of_the_same_cluster_can_call_each_other() {
     let authority = Authority::new().unwrap();
     let (node, peer) = (Node::start(&authority, "127.0.0.1").await, Node::start(&authority, "127.0.0.1").await);
-    assert!(node.answers(&peer.network).await);
+    assert!(node.answers(&peer.network).await && node.echoes(&peer.network, 1 << 20).await);
     assert!(!node.answers(&TcpNetwork::bind("127.0.0.1:0").await.unwrap()).await);
 
     // It trusts the cluster's certificate, which is public, but has none from it.
