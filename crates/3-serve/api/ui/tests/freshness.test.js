@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { alter, open, see } from "./support/browser.js";
+import { alter, holdClock, open, see } from "./support/browser.js";
 import { viewSimulated } from "./support/reqpath.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -15,12 +15,7 @@ const LONGEST_REST_MS = 30_000;
 
 /** @param {import("node:test").TestContext} t @param {string} address */
 async function openCalm(t, address = "") {
-  /** @param {Page} page */
-  async function prepare(page) {
-    await page.clock.install({ time: 0 });
-    await page.clock.pauseAt(NOW);
-  }
-  const page = await open(t, `${server.url}/#/${address}`, { prepare });
+  const page = await open(t, `${server.url}/#/${address}`, { prepare: (page) => holdClock(page, NOW) });
   await page.locator(".verdict.good").waitFor();
   return page;
 }

@@ -5,7 +5,8 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { arrive, open, see } from "./support/browser.js";
+import { arrive, holdClock, open, see } from "./support/browser.js";
+import { FIRST_PORTS } from "./support/ports.js";
 import { asTrace, Recording } from "./support/recording.js";
 import { run, scratch, start, view, writeLines } from "./support/reqpath.js";
 
@@ -42,10 +43,10 @@ function healthyCluster() {
 }
 
 /** @param {import("node:test").TestContext} t @param {ReturnType<typeof healthyCluster>} cluster */
-function openHealth(t, cluster, query = "") {
+function openHealth(t, cluster, { query = "", isClockHeld = false } = {}) {
   /** @param {import("playwright-core").Page} page */
   async function prepare(page) {
-    await page.clock.install();
+    if (isClockHeld) await holdClock(page, NOW_NS / 1e6);
     for (const [route, json] of Object.entries(cluster)) {
       await page.route(`**/api/v1/${route}*`, (request) => request.fulfill({ json }));
     }
@@ -61,7 +62,8 @@ test("an instance shows what its links rest on", async (t) => {
 
 test("a node's death shows, although the reader came from a fixed period", async (t) => {
   const cluster = healthyCluster();
-  const page = await openHealth(t, cluster, "?since=2020-01-01T00:00:00Z&until=2020-01-02T00:00:00Z");
+  const query = "?since=2020-01-01T00:00:00Z&until=2020-01-02T00:00:00Z";
+  const page = await openHealth(t, cluster, { query, isClockHeld: true });
   await page.locator(".verdict.good").waitFor();
   cluster.status.nodes[0].state = "down";
   await page.clock.fastForward(30_000);
@@ -104,7 +106,7 @@ test("with every agent stopped, or none, there is no all-clear", async (t) => {
 });
 
 test("a service's name finds its instances and their agents, in any case and after a slip", async (t) => {
-  const page = await openHealth(t, healthyCluster(), "?find=paymnets");
+  const page = await openHealth(t, healthyCluster(), { query: "?find=paymnets" });
   await page.getByRole("link", { name: "payments", exact: true }).click();
   await arrive(page, /find=payments/);
   await page.getByLabel("Host, service or instance").fill(" Cart ");
@@ -135,8 +137,9 @@ test("while a stopped agent makes answers partial, health is not green, and a cl
 test("a node that is still starting serves the pages, which say why it cannot answer", {
   timeout: 60_000,
 }, async (t) => {
-  const [folder, url] = [join(scratch, "cluster"), "http://127.0.0.1:27702"];
-  run("init", "127.0.0.1:27701,127.0.0.1:27702,127.0.0.1:27703", "--dir", folder);
+  const hosts = [0, 1, 2].map((index) => `127.0.0.1:${FIRST_PORTS.health + index}`);
+  const [folder, url] = [join(scratch, "cluster"), `http://${hosts[1]}`];
+  run("init", hosts.join(), "--dir", folder);
   const file = join(folder, "node-2.toml");
   writeFileSync(
     file,

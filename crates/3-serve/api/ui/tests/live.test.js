@@ -17,7 +17,7 @@ const rows = (page, name) => page.getByRole("table", { name, exact: true }).loca
 const labelsOf = (page) => new URLSearchParams(page.url().split("?")[1]).get("label");
 
 test("a shop with two namespaces and a bad release", { timeout: TIMEOUT_MS, skip }, async (shop) => {
-  const { url, agent, period, releaseMs } = await playLiveShop(shop);
+  const { url, agent, until, period, releaseMs } = await playLiveShop(shop);
   /** @param {string} times @returns {Promise<{ spans: Record<string, any>[], caused_by?: string }[]>} */
   async function exported(times) {
     const lines = await (await fetch(`${url}/api/v1/export?${times}&limit=100000`)).text();
@@ -157,8 +157,10 @@ test("a shop with two namespaces and a bad release", { timeout: TIMEOUT_MS, skip
     await rows(page, "Sets").first().waitFor();
   });
 
-  await shop.test("while no agent reports, health gives one lag", async (t) => {
+  await shop.test("while no agent reports, health gives one lag", { timeout: 60_000 }, async (t) => {
     agent.kill("SIGSTOP");
+    // A page that was slow to load is refreshed only every 30 s.
+    await until(({ agents }) => agents[0].state !== "prompt");
     const page = await open(t, `${url}/#/health`);
     const tile = page.locator(".tiles .card", { hasText: "no agent is prompt" });
     await tile.waitFor();

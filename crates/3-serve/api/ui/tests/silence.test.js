@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { open } from "./support/browser.js";
+import { FIRST_PORTS } from "./support/ports.js";
 import { start, startNode } from "./support/reqpath.js";
 
 test("no id is said to have never been seen while agents are silent", { timeout: 120_000 }, async (t) => {
-  const { url, searchHolds } = await startNode(t, 27731);
+  const { url, searchHolds } = await startNode(t, FIRST_PORTS.silence);
   const agents = start("sim", "tiny", "--labels", "--seconds", "120", "--to", url);
   t.after(agents.stop);
   await searchHolds("trace_id");

@@ -45,6 +45,15 @@ export function alter(page, route, change) {
   });
 }
 
+/**
+ * The page's time then moves only by hand. If it also ran, a leap could fall into a refresh, and so put the next one off.
+ * @param {Page} page @param {string | number} time
+ */
+export async function holdClock(page, time) {
+  await page.clock.install({ time: 0 });
+  await page.clock.pauseAt(time);
+}
+
 /** Waits until the view of the present address is drawn. @param {Page} page @param {RegExp} address */
 export async function arrive(page, address) {
   await page.waitForURL(address);
