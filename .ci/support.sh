@@ -27,6 +27,10 @@ trap clean_up EXIT
 cache=${XDG_CACHE_HOME:-/var/tmp}/reqpath-ci-$UID
 mkdir -p "$cache"
 
+# A new release of a tool must not fail a commit that passed. Delete the cache after changing these.
+versions=$PWD/.ci/versions
+export PIP_CONSTRAINT=$versions/python.txt npm_config_before=2027-01-10
+
 # need PROGRAM DEBIAN_PACKAGE
 need() (
   exec 9>"$cache/apt.lock" && flock 9
@@ -57,9 +61,11 @@ python_with() {
   PATH=$folder/bin:$PATH
 }
 
-# Puts a package of conda-forge on the path.
+# conda_with NAME[=SERIES]: puts a package of conda-forge on the path.
 conda_with() {
-  once "$cache/conda-$1" micromamba create --quiet --yes --prefix "$cache/conda-$1" --channel conda-forge "$1"
+  local exact
+  exact=$(grep "^$1[=.]" "$versions/conda.txt") || { echo "$versions/conda.txt lacks $1" >&2 && return 1; }
+  once "$cache/conda-$1" micromamba create --quiet --yes --prefix "$cache/conda-$1" --channel conda-forge "$exact"
   PATH=$PATH:$cache/conda-$1/bin
 }
 

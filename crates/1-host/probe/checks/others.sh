@@ -11,6 +11,8 @@ for package in golang-github-{gin-gonic-gin,valyala-fasthttp}-dev golang-golang-
 done
 
 install_others() (
+  # Sanic needs older libraries than the other checks have.
+  unset PIP_CONSTRAINT
   packages=(aiohttp==3.14.5 django==5.2.20 hypercorn==0.18.0 quart==0.22.0 requests==2.34.2 sanic==25.12.1
     tornado==6.6.3 waitress==3.1.1)
   mkdir "$others" && cd "$others" || exit
