@@ -152,3 +152,4 @@ A seed costs about 8 CPU seconds on a loaded machine. Each hundred has 36 with f
 | Seed | Cause | Now |
 | --- | --- | --- |
 | 55,510,102 | Two agents began under one name. Until the first one's next batch, the second passed for its restart, with a loss of 300 µs between | A run that was surely capturing before another's last watermark does not follow it. One that began later still does for a moment, as it leaves the evidence of a restart. `a_new_run_leaves_a_period_unless_it_was_surely_capturing_before_the_last_one_ended` |
+| 5,530,117 | A matcher held a call while its host's clock was set 20 s ahead. Its trace was dated by the former clock, but its deadline by the new one. It so seemed older than the hole of the late host that had served it, and passed as outside | A fragment's deadline goes by the clock that timed it. `a_call_that_was_held_while_its_clock_was_set_still_waits_for_a_host_that_may_have_served_it` |

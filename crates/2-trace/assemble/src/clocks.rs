@@ -150,6 +150,12 @@ impl Clock {
     }
 }
 
+/// Of the first of these clocks that timed the span, if any did.
+#[inline(always)]
+pub(crate) fn offset_by(clocks: &[FormerClock], span: &Span) -> Option<i64> {
+    clocks.iter().find(|clock| span.ordinal < clock.until_ordinal).map(|clock| clock.offset_ns)
+}
+
 impl Clocks {
     /// Host time minus cluster time, around a time on the host's clock. Whole microseconds, which store smaller.
     pub fn offset_ns(&self, host: Name, host_ns: i64) -> i64 {
@@ -171,6 +177,12 @@ impl Clocks {
         known.retain(|known| known.until_ordinal < former.until_ordinal);
         known.drain(..known.len().saturating_sub(FormerClock::KEPT_MAX - 1));
         known.push(former);
+    }
+
+    /// Oldest first.
+    #[inline]
+    pub(crate) fn former(&self, host: Name) -> &[FormerClock] {
+        self.clocks.get(host).map_or(&[], |clock| &clock.former)
     }
 
     #[inline(always)]

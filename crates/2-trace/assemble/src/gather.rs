@@ -15,6 +15,7 @@ use self::kept::Kept;
 use self::repair::Repairs;
 use crate::arena::{Answer, Arena, Held, Label, Marks};
 use crate::call_silence::CallSilences;
+use crate::clocks::offset_by;
 use crate::fleet::Fleet;
 use crate::habits::{Conduct, Habits};
 use crate::inbox::{Beyond, CalleeNote, Claim, Delivery, Home, Inbox, Root, Spot, Standing, Verdict};
@@ -137,7 +138,7 @@ impl Gatherer {
             spans.extend(unfinished.iter().chain(still_unfinished).take(FRAGMENTS_AHEAD).inspect(|&span| warm(span)));
             hosts.extend(fragments.first().map(|_| progress.host));
         }
-        warm_in_depth!([0], &*hosts, |&host, depth| self.warm_host(host, depth));
+        warm_in_depth!([0], &*hosts, |&host, depth| self.warm_host(host, fleet, depth));
         for fragment in steps.iter().flat_map(|linked| linked.fragments.iter().take(FRAGMENTS_AHEAD)) {
             spans.push(fragment.head());
             if let Fragment::Request { calls, .. } = fragment {
@@ -145,7 +146,7 @@ impl Gatherer {
                 spans.extend(calls.iter().take(2 * FRAGMENTS_AHEAD).map(|call| &call.span));
             }
         }
-        warm_in_depth!([1], &*hosts, |&host, depth| self.warm_host(host, depth));
+        warm_in_depth!([1], &*hosts, |&host, depth| self.warm_host(host, fleet, depth));
         warm_in_depth!([0, 1, 2], &*spans, |span, depth| {
             outboxes.encoder.warm(span, depth);
             match span.kind {
@@ -157,11 +158,12 @@ impl Gatherer {
                 }
             }
         });
-        warm_in_depth!([2], &*hosts, |&host, depth| self.warm_host(host, depth));
+        warm_in_depth!([2], &*hosts, |&host, depth| self.warm_host(host, fleet, depth));
     }
 
     #[inline(always)]
-    fn warm_host(&self, host: Name, depth: Depth) {
+    fn warm_host(&self, host: Name, fleet: &Fleet, depth: Depth) {
+        fleet.clocks.warm_offset(host, depth);
         self.call_silences.warm(host, depth);
         if let Some(kept) = &self.kept {
             kept.warm(host, depth);
@@ -180,12 +182,13 @@ impl Gatherer {
         }
         let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
         let offset_ns = anchor.map_or_else(|| fleet.clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
-        let uncovered = fleet.coverage.lapses.of(host);
+        let (uncovered, former_clocks) = (fleet.coverage.lapses.of(host), fleet.clocks.former(host));
         let blind_spots = fleet.blind_spots.of(host);
         let has_call_silence = self.call_silences.hear(linked, &self.habits, fleet);
         self.parentless.hear(linked, fleet.now_ns);
         // A span ends before it arrives, whatever its clock says.
-        let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
+        let to_cluster_ns =
+            |ns: i64, offset_ns| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
         let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
         self.serials.clear();
         let mut next_sample = 0;
@@ -203,6 +206,8 @@ impl Gatherer {
             let intact = if let Some(Doubt::Slight(probability)) = doubt { probability } else { 1.0 };
             let exposure = blind_spots.map(|spots| spots.exposure(fragment, &self.habits));
             let in_sight = exposure.as_ref().map_or(1.0, |it| it.chance_of_none());
+            // A matcher can hold a fragment while its host's clock is set.
+            let offset_ns = offset_by(former_clocks, fragment.head()).unwrap_or(offset_ns);
             let home = self.hold(fragment, linked.is_flush, [intact, in_sight], offset_ns, outboxes);
             if let Some(exposure) = &exposure {
                 exposure.kinds().for_each(|kind| self.note(home, Some(Gap::BlindSpot(kind, host).into()), None));
@@ -225,7 +230,9 @@ impl Gatherer {
                 }
                 _ => (
                     has_call_silence
-                        && self.call_silences.hold(home, request, calls, (&self.habits, fleet), to_cluster_ns),
+                        && self
+                            .call_silences
+                            .hold(home, request, calls, (&self.habits, fleet), |ns| to_cluster_ns(ns, offset_ns)),
                     None,
                 ),
             };

@@ -55,7 +55,7 @@ impl Shard {
         let Shard { joiner, gatherer, outboxes, .. } = self;
         outboxes.enter_view(view);
         Joining { joiner, fleet, outboxes }.repair(since_view);
-        gatherer.repair(since_view, dictionaries.at(outboxes.place), outboxes);
+        gatherer.repair(since_view, dictionaries.at(outboxes.place), &fleet.clocks, outboxes);
     }
 
     /// In messages and alarms.
@@ -72,7 +72,7 @@ impl Shard {
             gatherer.warm(inbox);
             inbox.unpack_stubs();
             if view < present_view {
-                gatherer.mend(inbox, view, dictionaries.at(place), outboxes);
+                gatherer.mend(inbox, view, dictionaries.at(place), &fleet.clocks, outboxes);
             }
             joiner.warm_rows(inbox, fleet);
             gatherer.take_inbox(inbox, outboxes);

@@ -3,6 +3,7 @@
 use reqpath_records::{ClockAnchor, FormerClock, Linked, Name, Span};
 use smallvec::SmallVec;
 
+use crate::clocks::offset_by;
 use crate::dense_map::DenseMap;
 use crate::warm::{CHUNK, Depth, warm, warm_in_depth};
 
@@ -91,10 +92,9 @@ impl Kept {
         })
     }
 
-    /// The one that dated the fragment with this head.
+    /// That of the step which had the fragment with this head.
     pub fn offset_ns(&self, head: &Span) -> Option<i64> {
-        let mut clocks = self.0.get(head.instance.host())?.clocks.iter();
-        clocks.find(|clock| head.ordinal < clock.until_ordinal).map(|clock| clock.offset_ns)
+        offset_by(&self.0.get(head.instance.host())?.clocks, head)
     }
 
     /// Gives back the room of hosts that have gone, or that had a backlog.

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use super::kept::Kept;
 use super::{Gatherer, UNCLAIMED_NS_MAX};
 use crate::arena::{Answer, Held, Label, Marks};
+use crate::clocks::{Clocks, offset_by};
 use crate::inbox::{Home, Inbox, Spot, Standing};
 use crate::outboxes::Outboxes;
 use crate::wire::{Dictionary, partners_in, read_spans};
@@ -30,10 +31,10 @@ pub(super) struct Repairs {
 
 impl Gatherer {
     /// `outboxes` is in the new view, and `since_view` is the one before.
-    pub fn repair(&mut self, since_view: u64, dictionary: &Dictionary, outboxes: &mut Outboxes) {
+    pub fn repair(&mut self, since_view: u64, dictionary: &Dictionary, clocks: &Clocks, outboxes: &mut Outboxes) {
         let serials = Vec::from_iter(self.kept.iter().flat_map(Kept::serials));
         for serial in serials {
-            self.repair_fragment(Home { place: outboxes.place, serial }, since_view, dictionary, outboxes);
+            self.repair_fragment(Home { place: outboxes.place, serial }, since_view, dictionary, clocks, outboxes);
         }
         let broken = self.trees.iter().filter(|(_, tree)| tree.claims_any(|callee| outboxes.is_lost(callee.place)));
         for slot in Vec::from_iter(broken.map(|(slot, _)| slot as u32)) {
@@ -41,7 +42,14 @@ impl Gatherer {
         }
     }
 
-    fn repair_fragment(&mut self, home: Home, since_view: u64, dictionary: &Dictionary, outboxes: &mut Outboxes) {
+    fn repair_fragment(
+        &mut self,
+        home: Home,
+        since_view: u64,
+        dictionary: &Dictionary,
+        clocks: &Clocks,
+        outboxes: &mut Outboxes,
+    ) {
         let Some(Held { label, answers, spans }) = self.arena.get(home) else { return };
         let spans = read_spans(spans, dictionary);
         let (mut again, mut has_changed) = (Vec::new(), false);
@@ -74,7 +82,7 @@ impl Gatherer {
             self.unsend(home, outboxes);
         }
         for (spot, span, has_no_partner) in again {
-            let standing = if has_no_partner { Standing::Sealed } else { self.standing(spot, &spans[0]) };
+            let standing = if has_no_partner { Standing::Sealed } else { self.standing(spot, &spans[0], clocks) };
             self.send_again(spot, span, standing, outboxes);
         }
     }
@@ -129,7 +137,14 @@ impl Gatherer {
     }
 
     /// Takes out of messages from an earlier view whatever no longer holds.
-    pub fn mend(&mut self, inbox: &mut Inbox, view: u64, dictionary: &Dictionary, outboxes: &mut Outboxes) {
+    pub fn mend(
+        &mut self,
+        inbox: &mut Inbox,
+        view: u64,
+        dictionary: &Dictionary,
+        clocks: &Clocks,
+        outboxes: &mut Outboxes,
+    ) {
         for stubs in [&mut inbox.stubs, &mut inbox.sealed_calls] {
             stubs.retain(|stub| !outboxes.has_moved(stub.span.seq, view));
         }
@@ -151,7 +166,7 @@ impl Gatherer {
             if waits {
                 let index = spot.span as usize - usize::from(!label.marks.contains(Marks::HAS_REQUEST));
                 let spans = read_spans(spans, dictionary);
-                self.send_again(spot, &spans[index], self.standing(spot, &spans[0]), outboxes);
+                self.send_again(spot, &spans[index], self.standing(spot, &spans[0], clocks), outboxes);
             }
         }
     }
@@ -168,8 +183,9 @@ impl Gatherer {
         self.repairs.abandoned.extract_if(.., is_old).for_each(|(slot, _)| drop(self.trees.remove(slot as usize)));
     }
 
-    fn standing(&self, spot: Spot, head: &Span) -> Standing {
-        let offset_ns = self.kept.as_ref().and_then(|kept| kept.offset_ns(head)).unwrap_or(0);
+    fn standing(&self, spot: Spot, head: &Span, clocks: &Clocks) -> Standing {
+        let of_step = || self.kept.as_ref()?.offset_ns(head);
+        let offset_ns = offset_by(clocks.former(head.instance.host()), head).or_else(of_step).unwrap_or(0);
         Standing::Held(spot, head.last_ns().saturating_sub(offset_ns))
     }
 }

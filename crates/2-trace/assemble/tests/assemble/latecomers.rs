@@ -2,8 +2,8 @@
 
 use reqpath_assemble::{Assembler, Backlog, ForgottenCalls, Holder};
 use reqpath_records::{
-    ClockAnchor, Endpoint, Fragment, Instance, JOIN_PARTITIONS, Kind, KnownHost, Lapse, MILLISECOND_NS, SECOND_NS,
-    Span, SpanId, Trace, Uncovered, View, WorkerId,
+    ClockAnchor, Endpoint, FormerClock, Fragment, Instance, JOIN_PARTITIONS, Kind, KnownHost, Lapse, MILLISECOND_NS,
+    SECOND_NS, Span, SpanId, Trace, Uncovered, View, WorkerId,
 };
 
 use crate::cluster::Cluster;
@@ -74,6 +74,32 @@ fn a_request_that_is_dated_an_hour_ahead_does_not_pass_as_in_time() {
     let ahead = request(call(1, 250, 1, 3_600_000, 3_600_005)[1], &[]);
     let traces = play(0..20, |worker_id, second| report(worker_id, 1, second, (second == 1).then(|| ahead.clone())));
     assert_eq!(outline(&traces), ["3 late"]);
+}
+
+/// Host 1's clock is set 20 s ahead in second 21, while its matcher holds a call. Host 2 is 20 s late, and little known.
+#[test]
+fn a_call_that_was_held_while_its_clock_was_set_still_waits_for_a_host_that_may_have_served_it() {
+    let call = call(1, 1, 200, 20_000, 20_005)[0];
+    for view_s in [None, Some(23)] {
+        let mut view = View::alone(WorkerId::default());
+        let traces = play(2..40, |worker_id, second| {
+            if second == 2 {
+                worker_id.take_lease(WorkerId::default());
+            }
+            if second == 2 || Some(second) == view_s {
+                view = view.next(view.workers, (0..JOIN_PARTITIONS).map(|it| (it, WorkerId::default())));
+                worker_id.enter_view(view.clone().into());
+            }
+            let offset_ns = if second > 21 { 20 * SECOND_NS } else { 0 };
+            let (_, mut linked) =
+                batch(1, at_ns(second) + offset_ns, Vec::from_iter((second == 22).then(|| lone(call))));
+            linked.progress.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 1 });
+            linked.former_clocks.extend((second == 22).then_some(FormerClock { until_ordinal: 1, offset_ns: 0 }));
+            worker_id.accept(&[&linked]);
+            report(worker_id, 2, (second - 20).max(2), None);
+        });
+        assert_eq!(outline(&traces), ["2 peer_unproven:h2"], "{view_s:?}");
+    }
 }
 
 /// Host 2 was prompt until second 20. A next owner then links it again from second 2, and has a backlog of it.
