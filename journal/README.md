@@ -117,6 +117,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [A lost checkpoint](lost-checkpoints.md)
 - [The names of departed pods](freeing-names.md)
 - [Completeness by declared coverage](coverage.md)
+- [Taking back the proof that a connection leads to no agent](retractions.md)
 - [Assembly in a large fleet](cohorts.md)
 - [Rows, forms and one check for each message](assembly-rows.md)
 

@@ -43,8 +43,7 @@ After 15 s, one of two runs still showed it. None did after 70 s, on one node, w
 
 That was fixed in part: a join through a front now takes the proof back on every worker. Three runs then had none complete of 57 to 82, while the former build beside them had 8 of 62.
 The eight runs above were not repeated.
-In a test's scene, an agent that missed its first calls and then reported for 5 s left 35 damaged traces complete before, and none after. One that reported for 1.5 s left 75 before and 81 after, and that is a known issue.
-The guess is that the missed calls prove their connections late, after the join took the proof back.
+In a test's scene, an agent that missed its first calls and then reported for 5 s left 35 damaged traces complete before, and none after. One that reported for 1.5 s left 75 before and 81 after, which [retractions with a time](retractions.md) have since closed.
 
 **A search by `instance` finds more than the manual says.** Eight searches gave incomplete traces whose successful call only names that instance as its callee. The manual was corrected.
 

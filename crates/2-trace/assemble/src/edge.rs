@@ -42,7 +42,7 @@ pub(crate) enum Edge {
 enum Peer {
     /// Nobody: an operator has declared that its address has no agent.
     Unmonitored,
-    /// Only hosts that are new since its connection was last found to lead to no agent.
+    /// Only hosts that are new, or were met behind its address, since its connection was last found to lead to no agent.
     Proven(Proof),
     /// Only this host, which answers at the address, or is at the far end of the connection.
     Host(Name),
@@ -148,7 +148,8 @@ impl<'a> LoneSpan<'a> {
             Peer::Host(_) => None,
             Peer::Front | Peer::New | Peer::Foreign => Some(survey.all_reported_ns),
         };
-        let is_outside = matches!(self.peer, Peer::Proven(_)) && self.owner.is_none();
+        let is_proven = matches!(self.peer, Peer::Proven(_)) && self.owner.is_none();
+        let is_outside = is_proven && !self.is_retracted();
         if !is_outside && !self.fleet.is_repaired {
             return None;
         }
@@ -162,7 +163,8 @@ impl<'a> LoneSpan<'a> {
         if is_outside {
             return Some(Edge::Outside);
         }
-        let edge = match self.uncovered(can_wait).unwrap_or_else(|| self.covered(can_wait)) {
+        let covered = || if is_proven { Edge::Outside } else { self.covered(can_wait) };
+        let edge = match self.uncovered(can_wait).unwrap_or_else(covered) {
             Edge::Broken(Gap::AgentSilent(host))
                 if self.span.kind == Kind::Server && !self.fleet.is_silent_caller(host, self.span) =>
             {
@@ -239,7 +241,7 @@ impl<'a> LoneSpan<'a> {
         if let Some(host) = self.owner.filter(is_silent).filter(|_| !self.needs_no_callee()) {
             return unless_it_comes(Gap::AgentSilent(host));
         }
-        if !self.is_indirect() {
+        if !self.is_indirect() && !self.is_retracted() {
             return None;
         }
         if self.may_be_at_a_clashing_agent() {
@@ -455,8 +457,22 @@ impl<'a> LoneSpan<'a> {
     /// The hosts that are known by name to be able to hold the other side.
     fn named(&self) -> impl Iterator<Item = Name> {
         let behind_address = self.route.filter(|_| self.is_indirect());
-        let met = behind_address.into_iter().flat_map(Sightings::hosts);
+        let met = behind_address.into_iter().flat_map(Sightings::hosts).chain(self.met_since_proof());
         self.owner.into_iter().chain(met.filter(|&host| !self.fleet.has_gone(host, self.span)))
+    }
+
+    /// With no proof, those that its route may not know yet.
+    fn met_since_proof(&self) -> impl Iterator<Item = Name> {
+        let proven_ns = match self.peer {
+            Peer::Proven(proof) => Some(proof.latest_ns),
+            Peer::New | Peer::Foreign => Some(i64::MIN),
+            Peer::Unmonitored | Peer::Host(_) | Peer::Front => None,
+        };
+        proven_ns.into_iter().flat_map(|proven_ns| self.fleet.routes.retractions.hosts_since(&self.key, proven_ns))
+    }
+
+    fn is_retracted(&self) -> bool {
+        self.met_since_proof().next().is_some()
     }
 
     /// Those that have not reported far enough, after how far behind they are.
@@ -675,7 +691,7 @@ impl<'a> LoneSpan<'a> {
             _ if matches!(self.peer, Peer::Host(_)) && !self.may_be_forwarded() => return None,
             _ if self.would_be_alone_anyway() => return None,
             Edge::Broken(_) if self.may_be_at_a_clashing_agent() => return None,
-            Edge::Outside => (self.is_proof_news() && !self.may_have_been_lost()).then(|| self.period_ns().0),
+            Edge::Outside => (self.is_proof_news() && !self.may_have_been_lost()).then(|| self.proven_ns()),
             // Or a route with both kinds of peer would learn from its joins alone for as long as any host is late.
             Edge::Broken(Gap::PeerUnproven(Some(_))) if self.peer == Peer::Front && !self.expects_agent() => None,
             Edge::Broken(Gap::PeerUnproven(None) | Gap::CalleeMissing(_) | Gap::CallerMissing(_)) => None,
@@ -703,7 +719,19 @@ impl<'a> LoneSpan<'a> {
     }
 
     fn is_proof_news(&self) -> bool {
-        !matches!(self.peer, Peer::Proven(_)) || self.has_newcomers() || !self.fleet.routes.proven.is_settled(self.span)
+        !matches!(self.peer, Peer::Proven(_)) || self.renews_proof() || !self.fleet.routes.proven.is_settled(self.span)
+    }
+
+    fn renews_proof(&self) -> bool {
+        self.has_newcomers() || self.is_retracted()
+    }
+
+    /// A span that waited for nobody only keeps its connection's proof from being forgotten.
+    fn proven_ns(&self) -> i64 {
+        match self.peer {
+            Peer::Proven(proof) if !self.renews_proof() => proof.latest_ns,
+            _ => self.period_ns().0.min(self.fleet.now_ns),
+        }
     }
 
     fn has_newcomers(&self) -> bool {

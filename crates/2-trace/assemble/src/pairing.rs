@@ -5,7 +5,8 @@ use reqpath_records::{Kind, MILLISECOND_NS, SECOND_NS};
 use crate::addresses::peer_of;
 use crate::connections::Connection;
 use crate::fleet::Fleet;
-use crate::routes::{Outcome, RouteKey, RouteLesson};
+use crate::retractions::Meeting;
+use crate::routes::{ConnectionLesson, Outcome, RouteKey, RouteLesson};
 use crate::side::Side;
 
 /// Two clocks' rates differ by less than one part in this many.
@@ -164,15 +165,45 @@ pub(crate) fn route_lesson(
     sampled: bool,
     fleet: &Fleet,
 ) -> Option<RouteLesson> {
-    let translated = peer_of(span) != other.local;
-    // Behind a front, only a join can tell that the other end of a proven connection has gained an agent.
-    let mistaken = mistaken || translated && fleet.routes.proven.get(span).is_some();
-    if !(sampled || mistaken || translated) {
+    if !(sampled || mistaken || is_translated(span, other)) {
         return None;
     }
-    let hidden = span.local.octets != peer_of(other).octets;
-    let (key, other) = (RouteKey::of(span), other.instance);
-    let is_news = || fleet.routes.get(&key).is_none_or(|route| route.would_learn_from(other.host()));
-    let outcome = Outcome::Joined { other, translated, hidden, mistaken };
+    let meeting @ Meeting { key, .. } = meeting(span, other);
+    let is_news = || fleet.routes.get(&key).is_none_or(|route| route.would_learn_from(other.instance.host()));
+    let outcome = Outcome::Joined(meeting);
     (sampled || mistaken || is_news()).then(|| RouteLesson { key, connection: Connection::of(span), outcome })
+}
+
+/// Behind a front, only a join can tell that the far end of a connection has gained an agent. Its proof may be yet to come.
+pub(crate) fn connection_lesson(span: &Side, other: &Side, mistaken: bool, fleet: &Fleet) -> Option<ConnectionLesson> {
+    let routes = &fleet.routes;
+    let may_be_proven = || {
+        routes.proven.get(span).is_some()
+            || routes.has_proofs(&RouteKey::of(span)) && routes.connected.fresh(Connection::of(span)).is_none()
+    };
+    (mistaken || is_translated(span, other) && may_be_proven()).then(|| ConnectionLesson {
+        connection: Connection::of(span),
+        meeting: meeting(span, other),
+        is_mistaken: mistaken,
+    })
+}
+
+/// A first join through a front waits for all hosts, and so for seconds if the other side's agent has just died. No proof may
+/// be gone by meanwhile.
+pub(crate) fn suspected_meeting(span: &Side, other: &Side, fleet: &Fleet) -> Option<Meeting> {
+    let (routes, meeting @ Meeting { key, .. }) = (&fleet.routes, meeting(span, other));
+    let proof = routes.proven.get(span);
+    let mut retracted = routes.retractions.hosts_since(&key, proof.map_or(i64::MIN, |proof| proof.latest_ns));
+    let is_news = (proof.is_some() || routes.has_proofs(&key)) && !retracted.any(|host| host == other.instance.host());
+    is_news.then_some(meeting)
+}
+
+#[inline(always)]
+fn is_translated(span: &Side, other: &Side) -> bool {
+    peer_of(span) != other.local
+}
+
+fn meeting(span: &Side, other: &Side) -> Meeting {
+    let hidden = span.local.octets != peer_of(other).octets;
+    Meeting { key: RouteKey::of(span), other: other.instance, translated: is_translated(span, other), hidden }
 }

@@ -2,6 +2,7 @@
 //!
 //! The first call of such a connection waits for every host, and so for the latest agent. A connection's calls fall to all
 //! workers, so each tells the others what it proves. Otherwise that wait would come once for each worker.
+//! Joins take proofs back by [retractions](crate::retractions).
 
 use reqpath_records::MILLISECOND_NS;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use crate::warm::Depth;
 /// A proof takes seconds, and each telling is a message to every peer.
 const TELL_EVERY_NS: i64 = 400 * MILLISECOND_NS;
 
-/// The cluster times of the first and the latest span that showed a connection to lead to no agent.
+/// The cluster times of the first and the latest span that waited for hosts, and showed a connection to lead to no agent.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Proof {
     pub first_ns: i64,
@@ -23,8 +24,7 @@ pub(crate) struct Proof {
     is_counted: bool,
 }
 
-/// In order. `None` takes a proof back.
-pub(crate) type ProofNews = Vec<(Connection, Option<Proof>)>;
+pub(crate) type ProofNews = Vec<(Connection, Proof)>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Proofs {
@@ -38,29 +38,35 @@ impl Proofs {
         self.connections.get(span)
     }
 
+    pub fn of(&self, connection: Connection) -> Option<Proof> {
+        self.connections.of(connection)
+    }
+
     /// Whether another span of its connection would teach nothing.
     pub fn is_settled(&self, span: &Side) -> bool {
         self.connections.fresh(Connection::of(span)).is_some_and(|proof| proof.is_counted)
     }
 
     /// Returns whether the connection is new to this worker's routes. `has_newcomers` says that some host is newer than its
-    /// last proof.
-    pub fn learn(&mut self, connection: Connection, latest_ns: i64, has_newcomers: bool) -> bool {
+    /// last proof, and `is_restored` that this outdates a retraction.
+    pub fn learn(&mut self, connection: Connection, latest_ns: i64, has_newcomers: bool, is_restored: bool) -> bool {
         let known = self.connections.of(connection);
         let proof = Proof { first_ns: known.map_or(latest_ns, |it| it.first_ns), latest_ns, is_counted: true };
         let is_news = |told: Proof| has_newcomers && latest_ns.saturating_sub(told.latest_ns) > TELL_EVERY_NS;
-        if self.connections.fresh(connection).is_none_or(is_news) {
-            self.news.push((connection, Some(proof)));
+        if is_restored || self.connections.fresh(connection).is_none_or(is_news) {
+            self.news.push((connection, proof));
         }
         self.connections.learn(connection, proof);
         known.is_none_or(|known| !known.is_counted)
     }
 
-    /// A call on it has met its other side after all.
-    pub fn retract(&mut self, connection: Connection) {
-        self.connections.forget(connection);
-        self.news.push((connection, None));
-        self.tell_at_ns = i64::MIN;
+    /// A call on it has met its other side after all. Returns whether it had a proof.
+    pub fn forget(&mut self, connection: Connection) -> bool {
+        let had_proof = self.connections.of(connection).is_some();
+        if had_proof {
+            self.connections.forget(connection);
+        }
+        had_proof
     }
 
     pub fn take_news(&mut self, now_ns: i64) -> ProofNews {
@@ -71,15 +77,9 @@ impl Proofs {
         std::mem::take(&mut self.news)
     }
 
-    pub fn hear(&mut self, news: ProofNews) {
-        for (connection, told) in news {
-            let Some(told) = told else {
-                self.connections.forget(connection);
-                continue;
-            };
-            let known = self.connections.of(connection).unwrap_or(told);
-            self.connections.learn(connection, Proof { latest_ns: known.latest_ns.max(told.latest_ns), ..known });
-        }
+    pub fn hear(&mut self, connection: Connection, told: Proof) {
+        let known = self.connections.of(connection).unwrap_or(told);
+        self.connections.learn(connection, Proof { latest_ns: known.latest_ns.max(told.latest_ns), ..known });
     }
 
     /// Forgets those that no worker has learned since this was last called.

@@ -3,14 +3,15 @@
 use std::hash::Hash;
 
 use reqpath_records::{Endpoint, Instance, Kind, Name, SECOND_NS};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::WAIT_NS;
 use crate::addresses::peer_of;
 use crate::connections::{Connection, Connections};
 use crate::dense_map::{DenseMap, Key};
-use crate::proofs::Proofs;
+use crate::proofs::{ProofNews, Proofs};
+use crate::retractions::{Meeting, Retraction, Retractions};
 use crate::side::Side;
 use crate::warm::Depth;
 
@@ -96,15 +97,16 @@ pub(crate) struct RouteLesson {
     pub outcome: Outcome,
 }
 
+/// A join on a connection that some worker may hold a proof of. Unlike a route's lessons, none may be left out.
+pub(crate) struct ConnectionLesson {
+    pub connection: Connection,
+    pub meeting: Meeting,
+    /// The span had been told that its peer has no agent.
+    pub is_mistaken: bool,
+}
+
 pub(crate) enum Outcome {
-    Joined {
-        other: Instance,
-        translated: bool,
-        /// The other side saw another address for this one.
-        hidden: bool,
-        /// The span had been told that its peer has no agent.
-        mistaken: bool,
-    },
+    Joined(Meeting),
     Missed {
         /// It is among the sample by which joins and misses are compared.
         is_counted: bool,
@@ -185,7 +187,16 @@ impl Sightings {
         !self.is_mature() || self.knows_all_hosts() && !self.hosts.contains_key(&host)
     }
 
-    fn note_join(&mut self, other: Instance, time_ns: i64) {
+    fn note_meeting(&mut self, Meeting { other, translated, hidden, .. }: Meeting, time_ns: i64) {
+        (self.translated, self.hides_callers) = (self.translated | translated, self.hides_callers | hidden);
+        self.joins = self.joins.max(1);
+        note_service(&mut self.services, other.service());
+        if self.knows_all_hosts() || self.hosts.contains_key(&other.host()) {
+            self.hosts.insert(other.host(), time_ns);
+        }
+    }
+
+    fn note_join(&mut self, time_ns: i64) {
         let (in_a_row, since_ns) = if self.joins_in_a_row.0 == 0 { (0, time_ns) } else { self.joins_in_a_row };
         (self.joins, self.joins_in_a_row) = (self.joins + 1, (in_a_row.saturating_add(1), since_ns));
         // A miss may be known only at its deadline.
@@ -193,10 +204,6 @@ impl Sightings {
             && time_ns.saturating_sub(since_ns) > WAIT_NS + SECOND_NS
         {
             (self.always_joined, self.misses, self.first_miss_ns) = (true, 0, None);
-        }
-        note_service(&mut self.services, other.service());
-        if self.knows_all_hosts() || self.hosts.contains_key(&other.host()) {
-            self.hosts.insert(other.host(), time_ns);
         }
         self.fade();
     }
@@ -250,6 +257,11 @@ pub(crate) struct Routes {
     pub connected: Connections<Name>,
     #[serde(skip)]
     pub proven: Proofs,
+    #[serde(skip)]
+    pub retractions: Retractions,
+    /// The hosts at the far ends of connections that others have proven since the last [lessons](Self::learn_connections).
+    #[serde(skip)]
+    contradicted: FxHashSet<Name>,
 }
 
 impl Routes {
@@ -270,6 +282,11 @@ impl Routes {
     pub fn is_proven(&self, key: &RouteKey) -> bool {
         let of_address = self.routes.get(*key).map(|route| route.proven);
         of_address.or_else(|| Some(self.strangers(key)?.proven)) >= Some(CONNECTIONS_TO_PROVE)
+    }
+
+    /// Whether any connection like this one has.
+    pub fn has_proofs(&self, key: &RouteKey) -> bool {
+        self.routes.get(*key).is_some_and(|it| it.proven > 0) || self.strangers(key).is_some_and(|it| it.proven > 0)
     }
 
     pub fn strangers(&self, key: &RouteKey) -> Option<&Strangers> {
@@ -317,26 +334,71 @@ impl Routes {
         }
     }
 
+    /// Returns the route, if there is room for it.
+    fn meet(&mut self, meeting @ Meeting { key, other, translated, .. }: Meeting, time_ns: i64) -> Option<&Sightings> {
+        if translated {
+            self.fronts.insert(key.address(), ());
+        }
+        if let (RouteKey::Caller { service, .. }, true) = (key, translated) {
+            note_service(&mut self.strangers.get_or_default(service).behind_nat, other.service());
+        }
+        let seen = &mut self.route_mut(key, time_ns)?.seen;
+        seen.note_meeting(meeting, time_ns);
+        Some(seen)
+    }
+
+    pub fn learn_connections(&mut self, lessons: &mut Vec<ConnectionLesson>, horizon_ns: i64, now_ns: i64) {
+        for ConnectionLesson { connection, meeting, is_mistaken } in lessons.drain(..) {
+            let host = meeting.other.host();
+            if meeting.translated {
+                self.connected.learn(connection, host);
+            }
+            let is_listed = self.meet(meeting, horizon_ns).is_some_and(|route| route.has_met(host));
+            if self.proven.forget(connection)
+                || is_mistaken
+                || is_listed && !self.retractions.has_joined(&meeting.key, host)
+            {
+                self.retractions.retract(Retraction { meeting, time_ns: now_ns, is_joined: true });
+            }
+        }
+        self.retractions.retract_again(&std::mem::take(&mut self.contradicted), now_ns);
+    }
+
+    pub fn hear_proofs(&mut self, news: ProofNews) {
+        for (connection, proof) in news {
+            match self.connected.of(connection) {
+                Some(host) => _ = self.contradicted.insert(host),
+                None => self.proven.hear(connection, proof),
+            }
+        }
+    }
+
+    pub fn hear_retractions(&mut self, news: Vec<Retraction>, horizon_ns: i64) {
+        for retraction in news {
+            if self.retractions.note(retraction) && retraction.is_joined {
+                self.meet(retraction.meeting, retraction.time_ns.max(horizon_ns));
+            }
+        }
+    }
+
+    /// Returns whether the connection is new to this worker's routes.
+    fn prove(&mut self, key: RouteKey, connection: Connection, latest_ns: i64, has_newcomers: bool) -> bool {
+        let retracted = |proven_ns| self.retractions.hosts_since(&key, proven_ns).count();
+        let is_restored = self.proven.of(connection).is_some_and(|it| retracted(it.latest_ns) > retracted(latest_ns));
+        self.connected.of(connection).is_none() && self.proven.learn(connection, latest_ns, has_newcomers, is_restored)
+    }
+
     pub fn learn(&mut self, RouteLesson { key, connection, outcome }: RouteLesson, time_ns: i64) {
         match outcome {
-            Outcome::Joined { other, translated, hidden, mistaken } => {
-                if mistaken {
-                    self.proven.retract(connection);
+            Outcome::Joined(meeting) => {
+                if meeting.translated {
+                    self.connected.learn(connection, meeting.other.host());
                 }
-                if translated {
-                    self.connected.learn(connection, other.host());
-                    self.fronts.insert(key.address(), ());
-                }
-                if let (RouteKey::Caller { service, .. }, true) = (key, translated) {
-                    note_service(&mut self.strangers.get_or_default(service).behind_nat, other.service());
-                }
-                if let Some(Route { seen, .. }) = self.route_mut(key, time_ns) {
-                    (seen.translated, seen.hides_callers) = (seen.translated | translated, seen.hides_callers | hidden);
-                    seen.note_join(other, time_ns);
-                }
+                self.route_mut(key, time_ns).into_iter().for_each(|route| route.seen.note_join(time_ns));
+                self.meet(meeting, time_ns);
             }
             Outcome::Missed { is_counted, is_claimed, proven_ns, has_newcomers } => {
-                let is_new = proven_ns.is_some_and(|latest_ns| self.proven.learn(connection, latest_ns, has_newcomers));
+                let is_new = proven_ns.is_some_and(|latest_ns| self.prove(key, connection, latest_ns, has_newcomers));
                 let count = |proven: &mut u32| *proven = CONNECTIONS_TO_PROVE.min(*proven + u32::from(is_new));
                 if let RouteKey::Caller { service, .. } = key
                     && !(is_claimed || self.is_proxy(&key) || self.routes.get(key).is_some())
@@ -352,8 +414,9 @@ impl Routes {
         }
     }
 
-    /// After an outage or a leap of the clocks, which is no reason to forget anything.
+    /// After an outage or a leap of the clocks. That is a reason to forget only proofs, whose retractions it may have missed.
     pub fn renew(&mut self, time_ns: i64) {
+        self.proven = Proofs::default();
         for route in self.routes.values_mut() {
             route.taught_ns = time_ns;
             route.seen.hosts.values_mut().for_each(|joined_ns| *joined_ns = time_ns);
@@ -367,6 +430,7 @@ impl Routes {
             });
             route.taught_ns.saturating_add(ROUTE_KEPT_NS) > time_ns
         });
+        self.retractions.tidy(time_ns, |key, host| self.routes.get(*key).is_some_and(|it| it.seen.has_met(host)));
         self.connected.age();
         self.proven.age();
         let translated = self.routes.iter().filter(|(_, route)| route.seen.translated);

@@ -8,6 +8,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 use crate::addresses::peer_of;
 use crate::fleet::Fleet;
 use crate::pairing::{Pair, route_lesson};
+use crate::routes::RouteKey;
 
 #[derive(Default)]
 pub(super) struct KnownBackends {
@@ -20,7 +21,7 @@ impl KnownBackends {
         self.pairs.clear();
     }
 
-    /// Whether a call that is neither sampled nor mistaken would teach its route nothing.
+    /// Whether a call that is neither sampled nor mistaken would teach nothing of its route or its connection.
     #[inline]
     pub fn knows(&mut self, Pair { client, server }: Pair, fleet: &Fleet) -> bool {
         let called = peer_of(client);
@@ -29,8 +30,12 @@ impl KnownBackends {
                 FxBuildHasher.hash_one((u128::from_ne_bytes(called.octets), called.port)),
                 server.instance.as_ptr().addr(),
             );
-            self.pairs.contains(&key)
-                || route_lesson(client, server, false, false, fleet).is_none() && self.pairs.insert(key)
+            let is_known = || {
+                route_lesson(client, server, false, false, fleet).is_none()
+                    && !fleet.routes.has_proofs(&RouteKey::of(client))
+            };
+            (self.pairs.contains(&key) || is_known() && self.pairs.insert(key))
+                && fleet.routes.proven.get(client).is_none()
         }
     }
 }

@@ -8,8 +8,8 @@ use crate::pairing::{Evidence, Pair};
 
 pub(super) enum Search {
     Found(Slot),
-    /// Some stub could be the partner, but a better one may come, or another is just as good.
-    Unsure,
+    /// This stub could be the partner, but a better one may come, or another is just as good.
+    Unsure(Slot),
     Nobody,
 }
 
@@ -36,7 +36,7 @@ pub(super) fn search(table: &Table, slot: Slot, fleet: &Fleet) -> Search {
     if is_unique && is_mutual && (must_decide || pair.is_convincing(evidence, fleet)) {
         Search::Found(best)
     } else {
-        Search::Unsure
+        Search::Unsure(best)
     }
 }
 

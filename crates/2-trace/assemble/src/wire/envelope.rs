@@ -35,8 +35,10 @@ pub(crate) const FORMER_CLOCKS: u64 = 5;
 pub(crate) const HOST_RECORDS: u64 = 6;
 /// [Those](crate::ForgottenCalls) of its hosts.
 pub(crate) const FORGOTTEN_CALLS: u64 = 7;
-/// [Connections](crate::proofs) that the sender has found to lead to no agent, or to lead to one after all.
+/// [Connections](crate::proofs) that the sender has found to lead to no agent.
 pub(crate) const PROOFS: u64 = 8;
+/// [Hosts](crate::retractions) that such connections may lead to after all.
+pub(crate) const RETRACTIONS: u64 = 9;
 
 #[derive(Debug, thiserror::Error)]
 #[error("an assembler's message is malformed: {0}")]

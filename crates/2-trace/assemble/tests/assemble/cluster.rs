@@ -37,6 +37,8 @@ pub struct Cluster {
     links: BTreeMap<(WorkerId, WorkerId), VecDeque<(i64, Bytes)>>,
     stalls_ns: BTreeMap<(WorkerId, WorkerId), i64>,
     random: SmallRng,
+    /// Of the member that was lost last.
+    lost: Option<Assembler>,
 }
 
 pub struct Member {
@@ -77,18 +79,19 @@ impl Cluster {
             links,
             stalls_ns: BTreeMap::new(),
             random,
+            lost: None,
         };
-        shards.iter().for_each(|&shards| cluster.worker_id(shards));
+        shards.iter().for_each(|&shards| cluster.admit(|tag| Assembler::new(shards, tag)));
         cluster.open_view(|_, _| true);
         cluster
     }
 
-    fn worker_id(&mut self, shards: usize) {
+    fn admit(&mut self, assembler_of: impl FnOnce(u16) -> Assembler) {
         let worker_id = WorkerId(
             self.members.iter().map(|member| member.worker_id.0).chain([self.view.number as u16 * 16]).max().unwrap()
                 + 1,
         );
-        let mut assembler = Assembler::new(shards, worker_id.0);
+        let mut assembler = assembler_of(worker_id.0);
         assembler.take_lease(worker_id);
         self.known.iter().for_each(|host| assembler.know(host.clone()));
         self.members
@@ -182,6 +185,7 @@ impl Cluster {
         let shipped = lost.accepted.iter().filter(|(shipped_ns, _)| *shipped_ns <= self.now_ns);
         let spans = shipped.flat_map(|(_, linked)| &linked.fragments).flat_map(Fragment::spans).count();
         self.spread(lost.accepted);
+        self.lost = Some(lost.assembler);
         spans
     }
 
@@ -192,7 +196,18 @@ impl Cluster {
 
     /// A new member takes some of the join partitions, and others move too.
     pub fn grow(&mut self) {
-        self.worker_id(2);
+        self.admit(|tag| Assembler::new(2, tag));
+        self.share_join_partitions();
+    }
+
+    /// The same for the one that was lost last, with all that it had learned.
+    pub fn bring_back(&mut self) {
+        let lost = self.lost.take().unwrap();
+        self.admit(|_| lost);
+        self.share_join_partitions();
+    }
+
+    fn share_join_partitions(&mut self) {
         let (one_in, view) = (self.members.len(), self.view.number as usize);
         self.open_view(|join_partition, _| (join_partition + view).is_multiple_of(one_in));
     }

@@ -171,11 +171,11 @@ fn an_agent_that_is_installed_behind_a_nat_is_waited_for_on_its_old_connections(
     assert_eq!(traces.iter().filter(|trace| trace.is_complete() && trace.spans.len() == 2).count(), 499);
 }
 
-/// Host 2 calls through a NAT on 50 connections. Its agent starts at call 1000, reports these calls, and dies.
-fn assert_missed_after_reporting(calls: Range<u32>) {
+/// Host 2 calls through a NAT on so many connections. Its agent starts at call 1000, reports these calls, and dies.
+fn assert_missed_after_reporting(connections: u16, calls: Range<u32>) {
     let sides = |number: u32| {
         let [client, server] = behind_nat(call(number, 2, 1, 20 * i64::from(number), 20 * i64::from(number) + 5));
-        let server = Span { peer: Endpoint { port: 1 + number as u16 % 50, ..server.peer }, ..server };
+        let server = Span { peer: Endpoint { port: 1 + number as u16 % connections, ..server.peer }, ..server };
         [calls.contains(&number).then(|| lone(client)), Some(request(server, &[]))]
     };
     let running_ns = START_NS + 20 * SECOND_NS..=START_NS + 20 * i64::from(calls.end) * MILLISECOND_NS;
@@ -189,13 +189,14 @@ fn assert_missed_after_reporting(calls: Range<u32>) {
 
 #[test]
 fn a_new_agent_that_dies_behind_a_nat_is_missed_on_its_old_connections() {
-    assert_missed_after_reporting(1251..1500);
+    assert_missed_after_reporting(50, 1251..1500);
 }
 
 #[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_a_new_agent_that_dies_just_after_its_first_joins_is_missed_behind_a_nat() {
-    assert_missed_after_reporting(1051..1125);
+fn a_new_agent_that_dies_just_after_its_first_joins_is_missed_behind_a_nat() {
+    for (connections, calls) in [(50, 1051..1125), (5, 1451..1500), (50, 1451..1500)] {
+        assert_missed_after_reporting(connections, calls);
+    }
 }
 
 #[test]

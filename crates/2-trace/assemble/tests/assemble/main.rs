@@ -11,6 +11,7 @@ mod gone;
 mod hostile;
 mod latecomers;
 mod moves;
+mod new_agents;
 mod oracle;
 mod scenes;
 mod unread;
