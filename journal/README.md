@@ -24,6 +24,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [A blind spot is a chance, and not a loss](blind-spots.md)
 - [An observed parent needs a proof that could have failed](calls-for-others.md)
 - [A move changes no answer](moving-hosts.md)
+- [A clock that is set as its host changes hands](clocks-at-hand-overs.md)
 - [Reads warn by the losses that traces are marked by](one-list-of-losses.md)
 - [Alibis for background work, and a process's record](track-record.md)
 - [Sure only in the worst case](worst-case-ratings.md)

@@ -140,7 +140,7 @@ Of 2,250 new seeds from 840,000, 8,400,000, 10,840,000, 20,840,000 and 30,840,00
 | 840,613 | A late agent's new stream reported a drop before any batch. The period of loss began at its first cut, 5 s after the spans | It begins no later than the host had reached. Only the pinned scenario holds this |
 | 8,400,531 | A next owner announced batches from after a clock's step, and its linker had yet to tell of the former clock. An older request was dated an hour ahead | The announcement tells it. `a_clock_that_was_set_is_told_with_the_progress_that_passes_it` |
 | 8,400,712 | A timer's call waited in a long request's tree, and was a trace of its own when it was linked again | [Answers tell of unsure calls that wait](unsure-calls.md) |
-| 8,400,760 | A trace is misdated by its host's step of 20 s | **Open,** and not traced |
+| 8,400,760 | A trace is misdated by its host's step of 20 s | [A former owner restated an old anchor](clocks-at-hand-overs.md) |
 | 10,840,490 | A call through a NAT was sealed before its callee's host was known. The batch with its end was written off, so its next owner announced it as open, and it seemed to vanish. That path had a rule of its own for what may be sealed, which lacked the first contact | It asks as a lone span does, for either side. `a_side_whose_end_is_never_read_again_is_not_called_missing_if_it_may_be_sealed` |
 
 With those mends, 2 of 81 further seeds from 8,600,000 failed, and both fail on `4ae32535` too. 8,600,032 misdates a trace by an hour, and 8,600,041 shows a running agent as stopped. Neither was traced.

@@ -58,6 +58,8 @@ struct Clock {
     drift_ppm: f64,
     /// Oldest first. Every worker is told, since one that has handed the host over still seals traces that begin there.
     former: Vec<FormerClock>,
+    /// The offset that still dates its later spans, while the anchors that are heard are from before a jump.
+    held_ns: Option<i64>,
     uncertainty_ns: i64,
     /// How far its whole group may be off, if loose anchors have placed that.
     group_error_ns: i64,
@@ -167,7 +169,21 @@ impl Clocks {
     pub(crate) fn offset_of(&self, host: Name, span: &Span) -> i64 {
         let Some(clock) = self.clocks.get(host) else { return 0 };
         let former = clock.former.iter().find(|former| span.ordinal < former.until_ordinal);
-        former.map_or_else(|| clock.offset_ns(span.start_ns), |former| former.offset_ns / 1000 * 1000)
+        let earlier_ns = former.map(|former| former.offset_ns).or(clock.held_ns);
+        earlier_ns.map_or_else(|| clock.offset_ns(span.start_ns), |offset_ns| offset_ns / 1000 * 1000)
+    }
+
+    /// To be called before an anchor of an earlier time than the last is heard. If the clock has jumped between the two,
+    /// spans are dated by the later one until it is [released](Self::release).
+    pub(crate) fn hold_against(&mut self, host: Name, earlier: ClockAnchor) {
+        let has_jumped = |clock: &&mut Clock| clock.anchor.is_some_and(|anchor| anchor.has_jumped_from(earlier));
+        if let Some(clock) = self.clocks.get_mut(host).filter(has_jumped) {
+            clock.held_ns.get_or_insert(clock.offset_ns);
+        }
+    }
+
+    pub(crate) fn release(&mut self, host: Name) {
+        self.clocks.get_mut(host).into_iter().for_each(|clock| clock.held_ns = None);
     }
 
     pub(crate) fn note_former(&mut self, host: Name, former: FormerClock) {

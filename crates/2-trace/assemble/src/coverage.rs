@@ -104,7 +104,7 @@ struct Host {
     /// The uptimes at its first and last signs of life.
     seen_ns: Option<(i64, i64)>,
     cohort: Option<u8>,
-    /// As this worker last told it.
+    /// As it was last told, by this worker or another.
     anchor: Option<ClockAnchor>,
     listing: Option<Listing>,
     /// This worker keeps its record for a next owner.
@@ -189,7 +189,7 @@ impl Host {
             self.heard_ns = now_ns.saturating_sub(age_ns);
             self.see(uptime_ns);
         }
-        let by_anchor_ns = own_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
+        let by_anchor_ns = progress.by_anchor_ns();
         anchor.into_iter().for_each(|anchor| clocks.anchor(name, anchor, now_ns));
         let surely_ns = clocks.correct_at_earliest(name, own_ns, now_ns).saturating_sub(clocks.dating_error_ns(name));
         let reported_ns = if last { i64::MAX } else { surely_ns };
@@ -282,6 +282,7 @@ impl Coverage {
         let taken_over = || self.in_cohorts.remove(name).map_or(Host::UNHEARD, |(_, it)| Host { cohort: None, ..it });
         let host = self.hosts.get_or_insert_with(name, taken_over);
         let (is_news, is_first) = (!host.expects(progress), host.told.is_none());
+        clocks.release(name);
         host.hear(progress, [self.now_ns, self.uptime_ns], clocks);
         if is_news {
             (host.is_own, host.cohort, host.anchor) = (true, None, progress.anchor);
@@ -303,8 +304,14 @@ impl Coverage {
             if host.cohort.take().is_some() && host.is_own {
                 self.news.hosts.push(host.restate(*name, time_ns));
             }
+            // As a host changes hands, either owner can hear of an earlier time than it has linked itself.
+            if progress.by_anchor_ns() >= host.reached_ns {
+                clocks.release(*name);
+            } else if let Some(anchor) = progress.anchor.filter(|_| host.is_own) {
+                clocks.hold_against(*name, anchor);
+            }
             host.hear(progress, [time_ns, uptime_ns], clocks);
-            (host.is_own, host.cohort) = (false, *cohort);
+            (host.is_own, host.cohort, host.anchor) = (false, *cohort, progress.anchor);
             if cohort.is_some() {
                 self.hosts.remove(*name);
                 self.in_cohorts.insert(*name, (from, host));
@@ -521,3 +528,6 @@ impl Coverage {
 fn restart(host: Name, stopped_ns: i64) -> Hole {
     Hole { host, why: Why::Stopped, from_ns: stopped_ns, until_ns: stopped_ns.saturating_add(GIVEN_UP_AFTER_NS) }
 }
+
+#[cfg(test)]
+mod tests;

@@ -27,4 +27,9 @@ impl Progress {
         let uncovered = progress.uncovered.clone();
         Progress { host, reported_ns, unlinked_s, age_ns: 0, cohort: None, anchor, last, is_declared, uncovered }
     }
+
+    /// The cluster time up to which the host has reported, by its anchor alone.
+    pub fn by_anchor_ns(&self) -> i64 {
+        self.reported_ns.saturating_sub(self.anchor.map_or(0, |anchor| anchor.offset_ns))
+    }
 }

@@ -306,7 +306,7 @@ fn finish(pipeline: &Pipeline, host_states: &mut HostStates, done: Done, now: Mo
     let is_new_view = retell(pipeline, host_state, host_states.view);
     if let Some(mut linked) = linked {
         if is_new_view {
-            linked.former_clocks.clone_from(&host_state.former_clocks.clocks);
+            linked.former_clocks = host_state.former_clocks.to_tell(linked.progress.anchor);
         }
         if host_state.has_lost_lender(&host_states.workers) {
             linked.progress.linked_ns = i64::MIN;

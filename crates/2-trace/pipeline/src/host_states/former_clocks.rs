@@ -14,7 +14,7 @@ pub(crate) const BATCH_GAP_NS_MAX: i64 = SECOND_NS;
 #[serde(default)]
 pub(crate) struct FormerClocks {
     /// Oldest first.
-    pub clocks: Vec<FormerClock>,
+    clocks: Vec<FormerClock>,
     newest: Option<Dated>,
 }
 
@@ -55,6 +55,25 @@ impl FormerClocks {
             self.clocks.push(FormerClock { until_ordinal, offset_ns: old.offset_ns });
         }
         has_jumped
+    }
+
+    /// Whether a batch with this anchor, which is not beyond the newest, was timed by another clock than that.
+    pub fn is_former(&self, anchor: Option<ClockAnchor>) -> bool {
+        anchor.zip(self.newest).is_some_and(|(anchor, newest)| newest.1.has_jumped_from(anchor))
+    }
+
+    /// Whether some owner has linked this far.
+    pub fn has_followed(&self, stored: &Stored) -> bool {
+        self.newest.is_some_and(|newest| place(stored) <= newest.0)
+    }
+
+    /// What the assemblers are told with the progress of such a batch. A next owner may read again from before a jump,
+    /// and its anchors then take every worker back, while later spans are being sealed. So the newest clock is named too.
+    pub fn to_tell(&self, anchor: Option<ClockAnchor>) -> Vec<FormerClock> {
+        let newest = self.newest.filter(|_| self.is_former(anchor));
+        let newest = newest.map(|Dated(place, it, _)| FormerClock { until_ordinal: place.0, offset_ns: it.offset_ns });
+        let has_spans = |it: &FormerClock| self.clocks.last().is_none_or(|last| last.until_ordinal < it.until_ordinal);
+        self.clocks.iter().copied().chain(newest.filter(has_spans)).collect()
     }
 
     /// The watermark and anchor of the last dated batch, unless a new linker that begins with `next` meets it again.

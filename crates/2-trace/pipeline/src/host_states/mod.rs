@@ -34,7 +34,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::dedup_candidates::{DedupCandidates, Fork, Period};
 use self::dormant::Dormant;
 use self::doubt::Doubt;
-pub(crate) use self::former_clocks::{BATCH_GAP_NS_MAX, Dated, has_clock_jumped};
+pub(crate) use self::former_clocks::{BATCH_GAP_NS_MAX, Dated, FormerClocks, has_clock_jumped};
 use self::host_state::Entered;
 pub(crate) use self::host_state::{HostState, Loan, Marks, Stored};
 pub(crate) use self::load::{load, load_accounts, resumes};

@@ -256,7 +256,7 @@ fn an_empty_batch_stays_among_the_linked_ones() {
 }
 
 /// A backlog of 300 s with 1,000 spans in each, which has all arrived behind the horizon.
-pub(super) fn with_backlog() -> Host {
+pub(crate) fn with_backlog() -> Host {
     let batch = |second: u64| crate::host_states::Stored {
         position: 0,
         blob: Default::default(),
@@ -292,6 +292,12 @@ fn a_next_owner_tells_of_a_former_clock_once_the_batches_of_the_jump_are_gone() 
     assert_eq!(told(host_state, &[(3, 0)]), []);
     for again in [&[(4, 0)][..], &[(1, offset_ns), (2, 0)]] {
         assert_eq!(told(host_states.through_checkpoint().hosts.get_mut(&host).unwrap(), again), former);
+    }
+    // Its last owner may still be sealing spans of the later clock.
+    let later = FormerClock { until_ordinal: 4000, offset_ns: 0 };
+    let mut host_states = host_states.through_checkpoint();
+    for number in [0, 1] {
+        assert_eq!(told(host_states.hosts.get_mut(&host).unwrap(), &[(number, offset_ns)]), [former[0], later]);
     }
 }
 

@@ -11,7 +11,7 @@ use super::job::{decode, keep_wanted};
 use super::{Host, Moment};
 use crate::Context;
 use crate::fetch::fetch_all;
-use crate::host_states::{Stored, has_clock_jumped};
+use crate::host_states::{FormerClocks, Stored, has_clock_jumped};
 use crate::ordinals::Ordinals;
 
 /// An announcement costs a second join key for each span, which a linker that is about to take them can do without.
@@ -56,6 +56,8 @@ pub(crate) struct Announcement {
     pub sealed_calls: Vec<Span>,
     /// Those that its batches leave behind. Without them, its progress would date older spans by the new clock.
     pub former_clocks: Vec<FormerClock>,
+    /// As far as any owner has linked.
+    known_clocks: FormerClocks,
     /// One for each batch, as far as they could be read.
     pub made: Vec<(Announced, BatchEnd)>,
 }
@@ -157,6 +159,7 @@ impl Host {
             unwanted: self.spoken_for(),
             sealed_calls: Vec::new(),
             former_clocks: Vec::new(),
+            known_clocks: self.former_clocks.clone(),
             made: Vec::new(),
         });
         self.work.joined.is_announcing = announcement.is_some();
@@ -200,17 +203,23 @@ impl Announcement {
             self.sealed_calls = given_up.filter(|span| self.unwanted.contains(span.ordinal)).copied().collect();
             keep_wanted(&mut batches, |ordinal| !self.unwanted.contains(ordinal));
             for (index, batch) in batches.iter().enumerate() {
-                self.add(batch, self.batches[index].ordinals.start);
+                self.add(
+                    batch,
+                    self.batches[index].ordinals.start,
+                    self.known_clocks.has_followed(&self.batches[index]),
+                );
             }
             self
         };
         context.platform.compute(read).await
     }
 
-    fn add(&mut self, batch: &Batch, first_ordinal: u64) {
+    fn add(&mut self, batch: &Batch, first_ordinal: u64, is_read_again: bool) {
         let end = BatchEnd::of(batch);
         let dated = |end: BatchEnd| Some((end.watermark_ns, end.anchor?));
-        if let Some((old, new)) = self.before.and_then(dated).zip(dated(end))
+        if is_read_again && self.known_clocks.is_former(end.anchor) {
+            self.former_clocks = self.known_clocks.to_tell(end.anchor);
+        } else if let Some((old, new)) = self.before.and_then(dated).zip(dated(end))
             && has_clock_jumped(old, new)
         {
             self.former_clocks.push(FormerClock { until_ordinal: first_ordinal, offset_ns: old.1.offset_ns });
@@ -229,6 +238,8 @@ mod tests {
     use reqpath_records::{ClockAnchor, Instance, Kind, SECOND_NS, SpanId};
 
     use super::*;
+    use crate::host_states::Dated;
+    use crate::link_stage::tests::with_backlog;
 
     fn first_of_a_next_owner(left_off: &Batch) -> Announcement {
         let (view, first, needs_anchor, batches, survivors, unwanted, sealed_calls, former_clocks, made) =
@@ -246,6 +257,7 @@ mod tests {
             unwanted,
             sealed_calls,
             former_clocks,
+            known_clocks: FormerClocks::default(),
             made,
         }
     }
@@ -257,7 +269,7 @@ mod tests {
         let [left_off, first, second] =
             [10, 20, 30].map(|watermark_ns| Batch { open: vec![call], ..Batch::empty(host, watermark_ns) });
         let mut announcement = first_of_a_next_owner(&left_off);
-        [first, second].iter().for_each(|batch| announcement.add(batch, 0));
+        [first, second].iter().for_each(|batch| announcement.add(batch, 0, false));
         assert_eq!(Vec::from_iter(announcement.made.into_iter().map(|it| it.0.spans)), [vec![call], Vec::new()]);
     }
 
@@ -268,7 +280,25 @@ mod tests {
             ..Batch::empty("host".into(), (9000 + offset_s) * SECOND_NS + number * SECOND_NS / 4)
         });
         let mut announcement = first_of_a_next_owner(&left_off);
-        batches.iter().zip([10, 20, 30]).for_each(|(batch, first_ordinal)| announcement.add(batch, first_ordinal));
+        batches
+            .iter()
+            .zip([10, 20, 30])
+            .for_each(|(batch, first_ordinal)| announcement.add(batch, first_ordinal, false));
         assert_eq!(announcement.former_clocks, [FormerClock { until_ordinal: 20, offset_ns: 7 * SECOND_NS }]);
+    }
+
+    #[test]
+    fn a_batch_from_before_a_jump_is_announced_again_with_the_clock_that_followed() {
+        let batches = [(0, 7), (1, 7), (2, -3600)].map(|(number, offset_s)| Batch {
+            anchor: Some(ClockAnchor { offset_ns: offset_s * SECOND_NS, uncertainty_ns: 1 }),
+            ..Batch::empty("host".into(), (9000 + offset_s) * SECOND_NS + number * SECOND_NS / 4)
+        });
+        let mut announcement = first_of_a_next_owner(&batches[0]);
+        for (stored, batch) in with_backlog().unlinked.iter().zip(&batches) {
+            announcement.known_clocks.follow(Dated::of(stored, batch).unwrap());
+        }
+        announcement.add(&batches[1], 1000, true);
+        let told = announcement.former_clocks.iter().map(|it| (it.until_ordinal, it.offset_ns / SECOND_NS));
+        assert_eq!(Vec::from_iter(told), [(2000, 7), (3000, -3600)]);
     }
 }
