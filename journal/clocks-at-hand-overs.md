@@ -21,3 +21,8 @@ Of 60 runs of its scenario with other delays, 2 misdated a trace without the fix
 | Date a root by the offset of the step that linked it | On paper. A redone loan comes with the progress of another time |
 | Name the newest clock at every hand-over | On paper. All lent spans would be dated by an anchor in place of the calls, which are ten times as precise |
 | **The three fixes** | **Chosen.** No message changes its form |
+
+## A step that a gap hides
+
+Seed 5,510,405 looked the same and had right clocks on every worker. An agent dropped 20 s of batches, in which its clock was set back by 20 s. The matcher knew a step only by a watermark that goes back, so it kept its calls.
+A long request of the new clock then took them, and their callees' clocks outvoted the root's. The matcher now decides all that it holds when the anchors show a step back across a gap.
