@@ -143,7 +143,8 @@ Of 2,250 new seeds from 840,000, 8,400,000, 10,840,000, 20,840,000 and 30,840,00
 | 8,400,760 | A trace is misdated by its host's step of 20 s | [A former owner restated an old anchor](clocks-at-hand-overs.md) |
 | 10,840,490 | A call through a NAT was sealed before its callee's host was known. The batch with its end was written off, so its next owner announced it as open, and it seemed to vanish. That path had a rule of its own for what may be sealed, which lacked the first contact | It asks as a lone span does, for either side. `a_side_whose_end_is_never_read_again_is_not_called_missing_if_it_may_be_sealed` |
 
-With those mends, 2 of 81 further seeds from 8,600,000 failed, and both fail on `4ae32535` too. 8,600,032 misdates a trace by an hour, and 8,600,041 shows a running agent as stopped. Neither was traced.
+With those mends, 2 of 81 further seeds from 8,600,000 failed, and both fail on `4ae32535` too. 8,600,032 misdates a trace by an hour, and 8,600,041 shows a running agent as stopped. The first is [a matter of hand-overs](clocks-at-hand-overs.md).
+In the second the agent was stopped as it started. Its greeting then carried its stream's end, ahead of four earlier streams. It now tells that end last. The cluster cannot mend this, since it does not know of streams that it has yet to hear.
 
 ## Sweeps with `--exact` from `0bbdc486` on
 

@@ -145,8 +145,11 @@ impl Spool {
         has_greeted: bool,
     ) -> (Shipment, Vec<Preparation>) {
         let bytes_max = if self.is_oldest_due() || self.is_present_due() { bytes_max } else { 0 };
+        let is_early = self.due > 0 && self.due == self.streams.len() - 1;
         let (mut position, stream) = (self.position(), &mut self.streams[self.due]);
         let (mut shipment, preparations) = stream.shipment(bytes_max);
+        // The running stream's end says that the agent has stopped and shipped everything, so earlier streams come first.
+        shipment.report.ended &= !is_early;
         shipment.batches.retain(|_| self.turn != Some(Turn::Introduction));
         // Any other batch waits to be dated.
         shipment.batches.retain(|batch| answered_ns.is_some() || has_greeted && batch.number == 0);

@@ -494,3 +494,27 @@ fn the_tally_of_a_backlog_is_synced_and_that_of_a_prompt_agent_is_not() {
         }
     });
 }
+
+#[test]
+fn an_agent_that_is_stopped_as_it_starts_says_so_only_after_the_last_runs_backlog() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        rig.ingest().unable_to_commit = true;
+        rig.boot(ROOMY).await.ship(batch(0..10)).await;
+        let shipper = rig.boot(ROOMY).await;
+        shipper.greet(Vec::new()).await;
+        let have_ended = || Vec::from_iter(rig.ingest().streams.values().map(|stream| stream.report.ended));
+        let watch = async {
+            wait_ms(1000).await;
+            rig.ingest().commit_time = Duration::from_millis(50);
+            rig.ingest().unable_to_commit = false;
+            while rig.ingest().span_ids().is_empty() {
+                let have_ended = have_ended();
+                assert!(have_ended.is_empty() || have_ended.contains(&false), "it passes for stopped");
+                wait_ms(1).await;
+            }
+        };
+        tokio::join!(rig.finish(&shipper), watch);
+        assert_eq!(have_ended(), [true; 2]);
+    });
+}
