@@ -1,6 +1,6 @@
 //! The cluster's time and troubles, and what those may have kept from an answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -256,14 +256,24 @@ impl StatusSnapshot {
         Some(format!("calls of {host} wait for a request that is still open, or for their overdue traces to be stored"))
     }
 
+    /// The times since agents were stopped. One that has only just stopped is no further behind than a late one.
+    fn stops(&self, tolerated_lag_ms: u64) -> impl Iterator<Item = (Name, Period)> {
+        let stops = self.absences.iter().filter(|(_, state, _)| *state == AgentState::Stopped);
+        stops.filter(move |(.., gap)| gap.length_ms() > tolerated_lag_ms as i64).map(|&(host, _, gap)| (host, gap))
+    }
+
     /// The hosts of which more of the period than this is missing, though their agents are not silent.
     fn uncaptured(&self, period: Period, tolerated_ms: i64, tolerated_lag_ms: u64) -> Option<String> {
-        let stops = self.absences.iter().filter(|(_, state, _)| *state == AgentState::Stopped);
-        // An agent that has only just stopped is no further behind than a late one.
-        let stops =
-            stops.filter(|(.., gap)| gap.length_ms() > tolerated_lag_ms as i64).map(|&(host, _, gap)| (host, gap));
-        let gaps = worst_host(self.gaps.iter().copied().chain(stops), period, tolerated_ms);
+        let gaps = worst_host(self.gaps.iter().copied().chain(self.stops(tolerated_lag_ms)), period, tolerated_ms);
         gaps.map(|(host, time)| format!("nothing was captured on {host} for {time}"))
+    }
+
+    /// The agents that count as late in the period. One that has stopped since does too, unless its stop is in the period.
+    fn late_by_ms(&self, period: Period) -> Vec<(Name, u64)> {
+        let is_within = |(_, stop): &(Name, Period)| stop.overlap(period).is_some_and(|it| it.length_ms() > 0);
+        let told = BTreeSet::from_iter(self.stops(USUAL_LAG_MS).filter(is_within).map(|(host, _)| host));
+        let stopped = self.stopped_late_by_ms.iter().filter(|(host, _)| !told.contains(host));
+        self.late_by_ms.iter().chain(stopped).copied().collect()
     }
 
     /// The hosts that lost spans within more of the period than this.
@@ -340,10 +350,10 @@ impl StatusSnapshot {
         };
         let is_behind = self.lag_ms > USUAL_LAG_MS && reaches_period(None, self.lag_ms);
         let causes = [
-            agents(&self.late_by_ms, "late by", true),
+            agents(&self.late_by_ms(period), "late by", true),
             agents(&self.silent_for_ms, "silent for", false),
             rollup.and_then(silences),
-            self.uncaptured(period, 0, USUAL_LAG_MS).or_else(|| agents(&self.stopped_late_by_ms, "late by", true)),
+            self.uncaptured(period, 0, USUAL_LAG_MS),
             self.lost(period, 0).or_else(|| self.cut_off(period)),
             self.undecided(period),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
@@ -428,6 +438,27 @@ mod tests {
             assert_eq!([0, 60, 300, 410].map(warnings), [0, 1, 1, 0]);
             assert_eq!(status_snapshot.blind_spot(period(300)).is_some(), is_blind);
         }
+    }
+
+    #[test]
+    fn one_hosts_gap_does_not_hide_that_another_was_late_as_it_stopped() {
+        let agent = |host: &str, state: &str, lag_ms: u64, gaps: &[CaptureGap]| {
+            let agent = serde_json::json!({
+                "host": host, "state": state, "heard_ns": 899 * SECOND_NS, "lag_ms": lag_ms,
+                "ledger": Ledger::default(), "gaps": gaps,
+            });
+            serde_json::from_value(agent).unwrap()
+        };
+        let gap = CaptureGap { from_ns: 862 * SECOND_NS, until_ns: 864 * SECOND_NS };
+        let agents = vec![agent("web", "prompt", 100, &[gap]), agent("db", "stopped", 30_000, &[])];
+        let coverage = Coverage::by_status(&Status { now_ns: 900 * SECOND_NS, agents, ..Status::default() });
+        let causes = |from_s: i64| coverage(from_s * SECOND_NS..(from_s + 8) * SECOND_NS).partial_because;
+        let (before_the_stop, after) = (causes(860), causes(880));
+        assert!(
+            matches!(&before_the_stop[..], [late, gap] if late == "1 agent is late by 30 s" && gap.contains("on web")),
+            "{before_the_stop:?}"
+        );
+        assert!(matches!(&after[..], [stop] if stop.starts_with("nothing was captured on db")), "{after:?}");
     }
 
     #[test]
