@@ -66,3 +66,4 @@ Of the twelve, `no-fitting` and `stale-reads` were tried, and drawn seeds caught
 
 So eleven of assembly's guards were taken out again, one at a time, under its scenes. Nine fail a scene, and `scripts/plant-bugs` now has those. Two failed none of 129: the wait for a view's repair, and the wait for a side that has ended.
 Of that script's thirteen own bugs, twelve were caught. `trust-the-clocks` passed its test, whose agents are all prompt, so that test has a case with late agents now.
+That case passed too. The bug did show traces as complete that were 14 s old, but the judge needs a read that lacks them, and agents mostly brought them before the first read. A case that keeps the agents away for 2 s more catches it, with 71 such traces.

@@ -148,6 +148,20 @@ fn clocks_that_are_set_back_beside_late_agents_hide_no_lateness() {
     });
 }
 
+/// Only a read that lacks a trace can show that it came late, and prompt agents often bring it before the first read.
+#[test]
+fn clocks_that_are_set_back_hide_no_lateness_from_readers_that_are_back_before_the_agents() {
+    survive_with(&prompt(44, &[]), async |rig| {
+        sleep(WARM).await;
+        stop_all(rig, Server::lose_power, 12 * SECOND, 11 * SECOND_NS).await;
+        rig.fleet.uplink.set_cut(true);
+        join_all(rig.cluster.servers.iter().map(Server::wait_until_ready)).await.into_iter().collect::<Result<()>>()?;
+        sleep(2 * SECOND).await;
+        rig.fleet.uplink.set_cut(false);
+        Ok(())
+    });
+}
+
 /// Whether any node withheld traces in that time. While one does, its backlog must reach back to their commit.
 async fn watch_withheld(rig: &Rig, committed_ns: i64, time: Duration) -> Result<bool> {
     let mut was_withheld = false;
