@@ -192,6 +192,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 
 - [Counters that no node owns](service-counters.md)
 - [When a verdict becomes a page](incidents.md)
+- [Paging for certain harm, and clearing a callee](certain-harm.md)
 - [Rolling rules out, listing the agents, and routing by team](rollouts.md)
 - [Saying why, as well as where](strain.md)
 - [Tokens with names, and the log of who asked what](named-tokens.md)

@@ -1,7 +1,7 @@
 //! When a run of verdicts becomes an incident. It reads no clock.
 //!
 //! A verdict may be wrong once, or right about a hiccup that nobody should be woken for. A hiccup stays in view for as
-//! long as the period that is judged, so seeing it again proves nothing. Anything short of sure failures of users'
+//! long as the period that is judged, so seeing it again proves nothing. Anything short of certain failures of users'
 //! requests must therefore harm requests that began well after it was first seen, or else outlast the period.
 
 use std::collections::BTreeMap;
@@ -16,6 +16,9 @@ pub(super) const GRAIN_MS: i64 = 10_000;
 const GOES_ON_PARTS: i64 = 3;
 /// Whatever makes an incident must be seen twice, this far apart.
 const CONFIRMED_AFTER_MS: i64 = 1_500;
+/// An incident keeps its service, so certain failures wait this long for blame that may still move. With the second look that
+/// is under the shortest reach, so they are still in view.
+const SETTLES_WITHIN_MS: i64 = 8_000;
 /// Nobody is woken for harm that has not shown for this long.
 const OVER_AFTER_MS: i64 = 60_000;
 /// Two rivals may be accused by turns.
@@ -26,6 +29,10 @@ pub(super) struct Accused {
     pub charge: Charge,
     /// It would be sure if nobody else were accused.
     pub is_clear: bool,
+    /// Users' requests certainly fail, whoever's fault that is.
+    pub is_certain: bool,
+    /// Waiting is unlikely to move the blame.
+    pub is_settled: bool,
     /// Users' requests or messages that began after this time are harmed.
     pub felt_after_ms: Option<i64>,
     /// The steps within which its harm began, and the last that has any. `None` if it is no worse than it was.
@@ -101,9 +108,10 @@ impl Suspicion {
             *self = Suspicion::new(self.reach_ms);
             return None;
         };
-        let Accused { ref charge, felt_after_ms, .. } = accused;
+        let Accused { ref charge, is_certain, is_settled, felt_after_ms, .. } = accused;
         let first = self.sightings[&charge.service].first;
         let is_proven = charge.is_failing && charge.is_sure && has_failed_requests
+            || is_certain && (is_settled || period.until_ms - first.until_ms >= SETTLES_WITHIN_MS)
             || felt_after_ms >= Some(first.until_ms + self.reach_ms / GOES_ON_PARTS);
         let proven_ms = lasted_ms(&mut self.proven, is_proven.then_some(&charge.service), period.until_ms);
         let has_lasted =
@@ -146,6 +154,18 @@ pub(super) mod tests {
         let hiccup = "S".repeat(12);
         assert_eq!(declared_at(&[&*hiccup; 3].join(".")), None);
         assert_eq!(["S", "a", "J"].map(|letter| declared_at(&letter.repeat(20))), [Some(12); 3]);
+    }
+
+    #[test]
+    fn certain_failures_wait_only_for_blame_that_may_move_and_not_for_long() {
+        let declared_at = |is_settled| {
+            let mut suspicion = Suspicion::new(REACHES_MS[0]);
+            looks(&"a".repeat(12)).position(|mut look| {
+                (look.accused[0].is_certain, look.accused[0].is_settled) = (true, is_settled);
+                suspicion.weigh(look).is_some()
+            })
+        };
+        assert_eq!([true, false].map(declared_at), [Some(1), Some(5)]);
     }
 
     #[test]

@@ -28,7 +28,9 @@ pub(super) struct RecoveryCheck {
     clear_since_ms: i64,
     /// The same without the harm of its entries, which may be another's.
     culprit_clear_since_ms: i64,
-    /// The same for the harm that it was accused of, if this watch has seen that.
+    /// The end of a step that held only the harm's last moment. One failure there would pass for a rest for a minute.
+    trailing_until_ms: i64,
+    /// The end of the last step with the harm that it was accused of, if this watch has seen that.
     accused_until_ms: Option<i64>,
     /// When one of its culprit's own figures was last higher than usual.
     raised_ms: Option<i64>,
@@ -43,6 +45,7 @@ pub(super) struct RecoveryCheck {
 pub(super) struct Check {
     pub recovery: Recovery,
     pub last_hot: Option<Period>,
+    pub trailing: Option<Period>,
     pub is_anothers: bool,
     pub rest: Option<f64>,
     pub bound: Option<f64>,
@@ -111,6 +114,7 @@ impl RecoveryCheck {
             harmed_until_ms: now_ms,
             clear_since_ms: now_ms,
             culprit_clear_since_ms: now_ms,
+            trailing_until_ms: i64::MIN,
             accused_until_ms: None,
             raised_ms: None,
             rival_since_ms: None,
@@ -120,13 +124,16 @@ impl RecoveryCheck {
 
     /// It grows for as long as nothing is seen, so that few requests can tell too.
     pub fn period(&self, now_ms: i64) -> Period {
-        Period { since_ms: since_ms(self.clear_since_ms.min(now_ms - REACHES_MS[0])), until_ms: now_ms }
+        let clear_since_ms = self.clear_since_ms.max(self.trailing_until_ms);
+        Period { since_ms: since_ms(clear_since_ms.min(now_ms - REACHES_MS[0])), until_ms: now_ms }
     }
 
     /// That in which the culprit's own figures are read, if it is longer. A rare route's need the time to show that it
     /// is fixed.
     pub fn culprits_period(&self, now_ms: i64) -> Option<Period> {
-        let since_ms = since_ms(self.culprit_clear_since_ms.max(now_ms - UNSEEN_FOR_MS[1]));
+        let has_trailed = self.culprit_clear_since_ms + GRAIN_MS == self.trailing_until_ms;
+        let clear_since_ms = if has_trailed { self.trailing_until_ms } else { self.culprit_clear_since_ms };
+        let since_ms = since_ms(clear_since_ms.max(now_ms - UNSEEN_FOR_MS[1]));
         (since_ms < self.period(now_ms).since_ms).then_some(Period { since_ms, until_ms: now_ms })
     }
 
@@ -149,6 +156,8 @@ impl RecoveryCheck {
             let at_culprit = figures.iter().filter(|it| !is_at_entry(it.0)).filter_map(|(_, check)| check.last_hot);
             let at_culprit = at_culprit.map(|step| step.until_ms).max().max(accused);
             self.culprit_clear_since_ms = at_culprit.map_or(self.culprit_clear_since_ms, |it| it.min(now_ms));
+            let trailing = figures.iter().filter_map(|(_, check)| check.trailing).map(|step| step.until_ms);
+            self.trailing_until_ms = trailing.max().unwrap_or(i64::MIN);
             self.accused_until_ms = self.accused_until_ms.max(accused);
             self.seen_ms = now_ms;
             let mut charge = declared.clone();

@@ -100,7 +100,7 @@ pub(super) async fn keep_watching(sources: Arc<Sources>, catalog: Catalog) -> In
 }
 
 fn accused(
-    Suspect { finding, is_clear, is_felt, last_hot, last_calm, first_hot, mut harmed, .. }: Suspect,
+    Suspect { finding, is_clear, is_certain, is_felt, last_hot, last_calm, first_hot, mut harmed, harm }: Suspect,
 ) -> Option<Accused> {
     let place = finding.place?;
     harmed.truncate(HARMED_MAX);
@@ -120,6 +120,8 @@ fn accused(
     Some(Accused {
         charge,
         is_clear,
+        is_certain,
+        is_settled: harm.culprit.is_settled(),
         felt_after_ms,
         onset,
         last_hot,
@@ -232,6 +234,7 @@ impl Watch {
                 .map(|it| Check {
                     recovery: it.recovery,
                     last_hot: evidence_loader.last_of(it.hot),
+                    trailing: evidence_loader.last_of(it.trailing),
                     is_anothers: it.is_anothers,
                     rest: it.rest,
                     bound: it.bound,

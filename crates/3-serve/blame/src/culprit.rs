@@ -142,6 +142,15 @@ impl Culprit {
         self.is_sure() || self.doubts().all(|doubt| matches!(doubt, Doubt::Shared(_)))
     }
 
+    /// Whether its doubts are only of what records cannot show. With any other, a few more seconds often move the blame.
+    pub fn is_settled(&self) -> bool {
+        use Doubt::*;
+        self.doubts().all(|doubt| {
+            matches!(doubt, Unread(_) | Indirect | Unreported | Unobserved | Proxied(_) | UnseenUpstream)
+                || matches!(doubt, Callee(_, Fault::Gone) | OtherEnd(_) | NewPort(_) | Beside(_))
+        })
+    }
+
     /// It is no longer sure.
     pub fn doubt(&mut self, doubt: Doubt) {
         self.grade(doubt, TOSS_UP);

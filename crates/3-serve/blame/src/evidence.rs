@@ -8,6 +8,7 @@ use reqpath_store::Rollup;
 use reqpath_store::figures::{Beyond, Sheet, Site};
 
 use crate::flow::{Flow, Series, Track};
+use crate::inquiry::Alibis;
 use crate::purpose::{is_connect, is_probe, is_web, topic};
 use crate::scale::*;
 use crate::{Directory, Party, Present, Timeline};
@@ -46,6 +47,7 @@ pub struct Evidence {
     pub(crate) unread: BTreeSet<Name>,
     /// Whether it is known what is open now.
     pub(crate) is_live: bool,
+    pub(crate) alibis: Alibis,
     /// Indexes into `edges`.
     inbound: BTreeMap<Party, Vec<usize>>,
     pub(crate) directory: Directory,

@@ -42,7 +42,9 @@ pub struct Reading {
     pub recovery: Recovery,
     /// The period's steps in which it was harmed.
     pub hot: Steps,
-    /// Its failures began neither at the culprit nor on the way to it.
+    /// The step after them, if it holds the harm's last moment.
+    pub trailing: Steps,
+    /// Its failures began, and its overdue requests wait, neither at the culprit nor on the way to it.
     pub is_anothers: bool,
     /// The share at which it goes on, if that is far lower than it was.
     pub rest: Option<f64>,
@@ -176,6 +178,7 @@ impl Evidence {
             return Reading {
                 recovery: Recovery::Quiet,
                 hot: Steps::default(),
+                trailing: Steps::default(),
                 is_anothers: false,
                 rest: None,
                 bound: None,
@@ -224,11 +227,17 @@ impl Evidence {
         let is_anothers = matches!(harmed.indicator, Indicator { subject: Subject::Entry(_, method), ill: Ill::Failed } if topic(method, Exchange::Process).is_none())
             && recovery >= Recovery::Raised
             && self.party_named(culprit).is_some_and(|party| {
-                let parties = self.callers_of(party).into_iter().map(Party::Service).chain([party]);
-                let own: f64 = parties.map(|it| period.sum(&self.failures_begun_at(it))).sum();
-                own + gauge.open.amount < SOME * Change { now, usual }.excess()
+                let parties = Vec::from_iter(self.callers_of(party).into_iter().map(Party::Service).chain([party]));
+                let own: f64 = parties.iter().map(|&it| period.sum(&self.failures_begun_at(it))).sum();
+                let held: f64 = parties.iter().map(|&it| self.held_up_by(it, None)).sum();
+                own + held.min(gauge.open.amount) < SOME * Change { now, usual }.excess()
             });
         let hot = period.filter(|step| recovery == Recovery::Harmed && is_hot(step));
+        let trailing = period.filter(|step| {
+            let now = gauge.measure.at(step);
+            let has_some = now.amount > 0.0 && (harmed.usual == 0.0 || has_risen(ill, &Change { now, usual }, HINT));
+            ill != Ill::Slow && hot.last().is_some_and(|last| last + 1 == step) && has_some
+        });
         // A lone step may hold only the last moment of the full harm, and chance can halve a step's.
         let rest = hot.iter().map(|step| gauge.measure.at(step).rate()).fold(now.rate(), f64::max);
         let has_eased = ill != Ill::Slow
@@ -236,7 +245,7 @@ impl Evidence {
             && gauge.open.amount == 0.0
             && rest - harmed.usual < SOME * (harmed.risen_to - harmed.usual);
         let bound = (ill != Ill::Slow).then(|| (at_most - harmed.usual).min(1.0));
-        Reading { recovery, hot, is_anothers, rest: has_eased.then_some(rest), bound }
+        Reading { recovery, hot, trailing, is_anothers, rest: has_eased.then_some(rest), bound }
     }
 
     /// Whether a culprit's own time is still raised by a few slow requests. They hardly move a mean, and may all fall short of

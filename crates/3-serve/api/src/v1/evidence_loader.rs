@@ -24,6 +24,8 @@ const DISTANCES_MS: [i64; 3] = [24 * 3_600_000, 4 * 3_600_000, 30 * 60_000];
 const DISTANT_MS: i64 = 40_000;
 /// Each consumer at rest takes an evidence loader of its own.
 const RESTING_MAX: usize = 8;
+/// Each callee that is cleared of its caller's failures takes a read of its instances.
+const CLEARED_MAX: usize = 12;
 /// The watch's looks of one round share what is open.
 const ROUND_OF_LOOKS: Duration = Duration::from_secs(1);
 
@@ -127,6 +129,10 @@ fn round_steps(period: Period, step_ms_min: i64, grain_ms: i64) -> Vec<RollupQue
     [whole(first, true)].into_iter().chain(between).chain([whole(last, true)]).collect()
 }
 
+fn of_members(query: &RollupQuery) -> RollupQuery {
+    RollupQuery { about: About::Members, operations: false, ..query.clone() }
+}
+
 fn steps_of(rollup: &Rollup) -> impl Iterator<Item = Period> {
     let at_ms = |step: usize| rollup.from_ns / MILLISECOND_NS + step as i64 * (rollup.step_ns / MILLISECOND_NS);
     (0..rollup.steps.len()).map(move |step| Period { since_ms: at_ms(step), until_ms: at_ms(step + 1) })
@@ -176,7 +182,8 @@ impl EvidenceLoader {
         let distant = rollups[..samples].iter().map(|rollup| rollup.steps.len()).sum();
         let timeline = Timeline {
             restarts: status_snapshot.restarts(period),
-            skips_incident: scope.usual_until_ms.is_some(),
+            skips_incident: scope.usual_until_ms.is_some()
+                && !steps[distant..].is_sorted_by(|one, next| one.until_ms >= next.since_ms),
             ..timeline(&steps, distant, period, stored)
         };
         let evidence = |rollups: &[Rollup], present| Evidence::new(timeline.clone(), rollups, present);
@@ -186,6 +193,16 @@ impl EvidenceLoader {
             (everything.fronts, scope.fronts, *sources.fronts.lock()) = (fronts.clone(), fronts.clone(), fronts);
             rollups = everything.rollups(sources, &queries).await?;
             fleet = evidence(&rollups, present.as_deref());
+        }
+        let callees = fleet.callees_to_clear();
+        if callees.len() <= CLEARED_MAX && !lacks_open_requests {
+            let is_whole = |&step: &usize| status_snapshot.blind_spot(steps[step]).is_none();
+            fleet.note_whole_steps((0..steps.len()).filter(is_whole).collect());
+            for callee in callees {
+                let of_callee = |query| RollupQuery { service: Some(callee.to_string()), ..of_members(query) };
+                let queries = Vec::from_iter(queries.iter().map(of_callee));
+                fleet.note_instances(callee, &everything.rollups(sources, &queries).await?);
+            }
         }
         let mut narrowed = None;
         if scope.is_narrowed() {
@@ -199,13 +216,8 @@ impl EvidenceLoader {
     pub(super) async fn odd_instance(&self, sources: &Sources, scope: &Scope) -> Result<Option<Unusual>, Problem> {
         let scope = Scope { entry_service: None, entry_method: None, ..scope.clone() };
         let from_traces = !scope.labels.is_empty();
-        let of_members = |query: &RollupQuery| RollupQuery {
-            about: About::Members,
-            operations: false,
-            from_traces,
-            ..query.clone()
-        };
-        let rollups = scope.rollups(sources, &Vec::from_iter(self.queries.iter().map(of_members))).await?;
+        let queries = Vec::from_iter(self.queries.iter().map(|query| RollupQuery { from_traces, ..of_members(query) }));
+        let rollups = scope.rollups(sources, &queries).await?;
         Ok(self.case().requests.odd_instance(&rollups))
     }
 

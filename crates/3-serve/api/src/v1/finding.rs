@@ -78,6 +78,8 @@ pub struct Suspect {
     pub finding: Finding,
     /// It would be sure if no other party had harm.
     pub is_clear: bool,
+    /// Users' requests certainly fail, whoever's fault that is.
+    pub is_certain: bool,
     /// Otherwise only calls fail that no request depends on.
     pub is_felt: bool,
     /// The last step in which it was worse than usual.
@@ -206,6 +208,7 @@ impl Grounds<'_> {
         let suspect = |harm @ Harm { culprit, .. }: &Harm| Suspect {
             finding: self.accuse(harm),
             is_clear: culprit.is_clear(),
+            is_certain: self.evidence_loader.fleet.are_failures_certain(harm),
             is_felt: harm.symptom != Symptom::FailedCalls,
             last_hot: self.evidence_loader.last_of(harm.hot()),
             last_calm: self

@@ -27,6 +27,53 @@ async fn a_cache_that_has_long_been_dead_explains_no_failing_instances() {
     }
 }
 
+/// From the onset, two of five requests fail in `cart` with no call. The others make the one that `call` gives.
+fn failing_before_calling(call: impl Fn(bool, i64) -> Hop) -> Vec<Trace> {
+    incident(|broken, tick| {
+        let call = (!broken || tick % 5 >= 2).then(|| call(broken, tick));
+        let fails = call.is_none();
+        [web([cart(2).calling(call).failing_if(fails)]).failing_if(fails)]
+    })
+}
+
+#[tokio::test]
+async fn a_service_that_fails_before_it_calls_is_sure_if_its_other_calls_are_as_ever() {
+    let traces = failing_before_calling(|_, tick| database(2).on_instance((tick % 2) as u8));
+    assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "cart errors");
+    assert_eq!(outline(&finding_in(&traces, Cluster { late_agent: true, ..Cluster::default() }).await), "cart errors?");
+}
+
+#[tokio::test]
+async fn it_is_not_if_anything_may_have_held_those_calls_back() {
+    type Call = fn(bool, i64) -> Hop;
+    let hindrances: [(&str, Call); 5] = [
+        ("one failed call", |_, tick| database(2).failing_if(tick == 9_300)),
+        ("slower calls", |broken, _| database(if broken { 5 } else { 2 })),
+        ("a shard that has gone", |_, tick| database(2).on_instance(u8::from(tick % 5 < 2))),
+        (
+            "a statement that has stopped",
+            |_, tick| if tick % 5 < 2 { hop("database", "INSERT", 2) } else { database(2) },
+        ),
+        ("answers that cannot be read", |_, _| database(2).hidden(300)),
+    ];
+    for (hindrance, call) in hindrances {
+        let finding = finding_in(&failing_before_calling(call), Cluster::default()).await;
+        assert!(finding.mood == Mood::Failing && !finding.sure, "{hindrance}: {}", finding.headline);
+    }
+}
+
+#[tokio::test]
+async fn a_callee_with_no_agent_is_cleared_only_by_calls_amid_the_failures() {
+    for (until, every, expected) in [(9_760, i64::MAX, "cart errors?"), (10_000, 2, "cart errors")] {
+        let traces = incident(|_, tick| {
+            let fails = (9_610..until).contains(&tick) && tick % every != 0;
+            let call = (!fails).then(|| database(2).without_callee());
+            [web([cart(2).calling(call).failing_if(fails)]).failing_if(fails)]
+        });
+        assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), expected);
+    }
+}
+
 #[tokio::test]
 async fn failures_that_never_met_a_dead_callee_are_told_as_its_or_its_callers() {
     let scene = |broken: bool, tick| {

@@ -43,6 +43,15 @@ impl Evidence {
         Measure::of(&counts, &self.requests)
     }
 
+    /// Whether users' requests certainly fail with a harm, whoever's it is. An entry's outcomes rest on no link.
+    pub fn are_failures_certain(&self, Harm { symptom, culprit, spell, .. }: &Harm) -> bool {
+        let may_be_none = culprit.doubts().any(|it| matches!(it, Doubt::Unproven | Doubt::Users | Doubt::Chance));
+        spell.filter(|_| *symptom == Symptom::Failures && !may_be_none).is_some_and(|spell| {
+            let mut changes = self.entries_reaching(culprit.party).into_iter().map(|it| it.1.failures().change(spell));
+            changes.any(|it| it.now.are_enough_failures() && it.rose(FAR, CERTAIN))
+        })
+    }
+
     /// The failed requests whose traces name this party.
     pub(crate) fn failures_begun_at(&self, party: Party) -> Vec<f64> {
         self.failures_begun_in(party, |_| true)

@@ -18,7 +18,7 @@ impl<'a> Inquiry<'a> {
     /// What may be wrong with a callee, if its caller's failures lack calls to it that were usual at any earlier time.
     ///
     /// A breaker or a bulkhead can hold them back on very little: one failed call, calls that are not yet overdue, or trouble
-    /// from before the baseline. So the lack of a sign clears no callee.
+    /// from before the baseline. So the lack of a sign clears no callee, and it takes a proof.
     pub(super) fn may_be_cut_off(&self, edge: &'a Edge, complaint: Complaint) -> Option<Fault> {
         let Complaint::Failures(failures) = complaint else { return None };
         let (calls, load, hot) = (self.calls(edge), self.load_of(edge.caller), self.contrast.hot);
@@ -34,7 +34,8 @@ impl<'a> Inquiry<'a> {
         let own = self.failures_in(edge.caller, &["own_error"]).min(failures);
         // In its first seconds the fall is within chance, but it matches the failures.
         let are_as_many = own > 0.0 && -made.change(self.contrast).excess() >= SURE_FROM * own;
-        (are_as_many || lost > (1.0 - SURE_FROM) * own).then_some(Fault::Gone)
+        let are_lacking = are_as_many || lost > (1.0 - SURE_FROM) * own;
+        (are_lacking && !self.is_unhindered(edge, failures)).then_some(Fault::Gone)
     }
 
     fn trouble_since_onset(&self, edge: &'a Edge) -> Option<Fault> {

@@ -77,6 +77,10 @@ impl<'a> Inquiry<'a> {
                 true => culprit.mention(Doubt::Unread(callee)),
                 false => culprit.doubt(Doubt::Unread(callee)),
             }
+            // A breaker opens on errors that cannot be read too.
+            if self.may_be_cut_off(edge, complaint).is_some() {
+                culprit.doubt(Doubt::Unread(callee));
+            }
         } else if let Some(fault) =
             self.may_be_cut_off(edge, complaint).or_else(|| self.may_have_failed_them(edge, complaint))
         {

@@ -81,7 +81,7 @@ impl<'a> Inquiry<'a> {
     }
 
     /// As the callee's host tells of them.
-    fn refusals_at(&self, edge: &Edge) -> f64 {
+    pub(super) fn refusals_at(&self, edge: &Edge) -> f64 {
         let marks = edge.callee.service().and_then(|service| self.evidence.refusals.get(&service));
         marks.map_or(0.0, |marks| self.contrast.since_onset().hot.sum(marks))
     }

@@ -9,6 +9,7 @@ mod leads;
 mod missing;
 mod proof;
 mod reach;
+mod unhindered;
 mod waiting;
 
 use reqpath_records::{Name, SECOND_NS, Trouble};
@@ -21,6 +22,7 @@ use crate::scale::*;
 use crate::{Culprit, Doubt, Evidence, Fault, Party};
 
 pub(crate) use leads::Lead;
+pub(crate) use unhindered::Alibis;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Inquiry<'a> {

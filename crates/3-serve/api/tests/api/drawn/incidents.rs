@@ -103,6 +103,46 @@ async fn it_begins_and_ends_when_its_harm_does() {
     }
 }
 
+/// Roll-ups have steps of 10 s, so the onsets are spread over one.
+#[tokio::test(start_paused = true)]
+async fn certain_failures_are_declared_at_once_with_their_hedge() {
+    for onset in 30..40 {
+        let mesh =
+            Mesh { seconds: onset + 15, ..shop(1, 20.0, [fault("orders", Effect::Errors, [(onset..EVER, 1.0)])]) };
+        let incidents = Replay::of(&mesh).await.incidents;
+        let outline =
+            incidents.iter().map(|(it, _)| (&*it.charge.service, it.charge.is_sure, second_of(it.id) - onset <= 6));
+        assert_eq!(Vec::from_iter(outline), [("orders", false, true)], "from {onset}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_over_wherever_in_a_step_its_last_failure_falls() {
+    for mended in [500, 501, 502, 503, 530] {
+        let traces = play(0..125, |tick| [hop("web", "GET /", 5).failing_if((300..mended).contains(&tick))]);
+        let end = watched(&traces, false).await.incidents[0].end;
+        assert_eq!(end.map(|it| it.reason), Some(EndReason::AllClear), "at tick {mended}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hedged_one_becomes_sure_once_its_culprits_callees_are_cleared() {
+    let mesh = Mesh { seconds: 70, ..shop(1, 20.0, [fault("orders", Effect::Errors, [(44..EVER, 0.5)])]) };
+    let incidents = Replay::of(&mesh).await.incidents;
+    assert_eq!(
+        Vec::from_iter(incidents.iter().map(|(it, _)| (second_of(it.id) <= 50, it.charge.is_sure))),
+        [(true, true)]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_is_not_declared_in_haste_while_its_callee_is_in_trouble_too() {
+    for (seed, culprit) in [(3_100_469, "stock"), (3_101_660, "hints")] {
+        let incidents = Replay::of(&Mesh { seconds: 80, ..Mesh::draw(seed) }).await.incidents;
+        assert_eq!(Vec::from_iter(incidents.iter().map(|(it, _)| &*it.charge.service)), [culprit]);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slowdown_that_returns_keeps_its_slow_traces_each_time_and_no_usual_ones() {
     for (bouts, slow_ms) in [(&[50..80, 150..190][..], 400), (&[50..80, 200..230, 420..450], 150)] {

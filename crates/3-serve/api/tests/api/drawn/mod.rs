@@ -263,6 +263,11 @@ async fn harm_from_just_before_an_incidents_date_does_not_explain_anothers_fault
     assert_none("late ends", &[7383, 2_101_776]).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn requests_that_hang_in_another_service_prolong_no_incident() {
+    assert_none("late ends", &[2_200_186]).await;
+}
+
 /// They are the records of a faint rest too.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "late ends")]

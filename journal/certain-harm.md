@@ -1,0 +1,60 @@
+# Paging for certain harm, and clearing a callee
+
+**The problem.** The [fallback](proofs.md#the-fallback) hedged every service that fails before it calls, and a hedge had to show in a step that began 4 s after it was first seen.
+The simulated shop then paged 17 to 29 s after its onset, where 0.2.1 took 6.5 s. Its fault lasts 15 s, so in 3 of 15 phases of the 10 s steps no such step came, and nobody was paged at all.
+No test had a hedged fault that short. The live shop had 11 hedges in 42 incidents, six of them of this kind.
+
+## When a hedge pages
+
+The wait tested whether harm goes on, which sure failures never had to. What a hedge doubts is mostly the name, and an incident keeps its service, since Alertmanager knows it by that label.
+So the looks of 2,000 drawn scenes were logged, to see what an incident at the second look would have named.
+
+| The gravest doubt | Named a faulty service | Named a healthy one | Median gain |
+| --- | --- | --- | --- |
+| Its calls to a callee have stopped | 192 | 2 | 12 s |
+| The other end of the calls may be at fault | 120 | 0 | 10 s |
+| Its callee is in trouble too | 9 | 8 | 6 to 12 s |
+| Others have much of the harm | 6 | 1 | 6 s |
+
+`production` agrees: its first look names a caller of the slow database, with both of the last two doubts, and the next names the database.
+
+| Option | Verdict |
+| --- | --- |
+| Page any hedged failures at the second look | 11 wrong names, against 7 in all before, and `production`'s among them |
+| At the third | Still 7 |
+| Page with no service, and add it later | On paper: the alert's labels would change, so it would be routed twice |
+| Page at once for the first two kinds, and leave the rest to the old rule | A short outage with one of the other doubts could still page nobody |
+| **The same, and the rest after 8 s** | Chosen. That is about the old rule's mean, and no phase escapes it |
+
+The harm is certain if an entry's share of failures is four times the usual, by five standard deviations. A party's own count would not do, since wrong links move failures between parties while users see no change.
+Unproven ends, users who leave and a rise that may be chance are doubts of the harm itself, and wait as before.
+
+## Clearing a callee
+
+The fallback said that the lack of a sign clears no callee. But each way of holding calls back leaves a record, and the [scenes that forced it](proofs.md#the-second-attempt) only hid theirs.
+
+| What holds calls back | What hid it | So the proof asks for |
+| --- | --- | --- |
+| A breaker | Its failed call lay before the baseline, or in skipped steps | No failed call to any callee in any recent step, no skipped step, and the onset in view |
+| A bulkhead | Its calls were not overdue yet | Good answers, as quick as ever, in 5 s of a later step |
+| A breaker for one method | | Good answers for each usual method |
+| A withdrawn shard, by reasoning only | No call fails | The callee's instances still serve. That takes a read for each callee, so it is made only for a service whose failures have risen while none of its calls failed |
+| Any of them | Lost records | No blind spot since the onset |
+
+One steady error on any edge defeats it, so it will seldom hold for a busy service. Allowing the usual rate was not tried: a breaker can open on one call.
+
+**Wrong guesses.** A later step was to hold only calls amid the failures, but an outage's last step holds some from after it. That will do only if the callee has an agent.
+And the fallback was thought to cover every callee. A test for the proof showed that a caller was surely named if its callee's answers were unread, since that doubt was weighed first and only mentioned. It is now a hedge.
+
+## Ends
+
+If an outage's last one or two failures fell into a new step, that step was not hot, stayed in every later look, and passed for a rest. The incident was then "no longer seen" and never over. Looks now begin after it.
+
+Eight late ends (K264) were traced. In one, requests that hung in another service counted as the culprit's, and now count where they wait. The others have no proof:
+
+| Seeds | Why it goes on |
+| --- | --- |
+| 2300005, 2200771, 3100855 | The caller fails before it calls, as behind a breaker that is still open |
+| 2201371, 2200042 | Requests hang in the culprit or on the way to it |
+| 2301604 | The incident has no figure of its culprit's own, and another's faint rest harms its entry |
+| 2100199 | Steady errors were few by chance before it |
