@@ -240,7 +240,8 @@ impl HostState {
             }
         }
         self.doubt.hear(arrival, &self.account, self.next_ordinal);
-        self.losses.of_stream(origin, |losses| losses.hear(arrival, &self.account, at.time_ns));
+        let greeted_ns = self.first_heard_ns.filter(|&ns| ns > 0 && self.watermark_ns == 0);
+        self.losses.of_stream(origin, |losses| losses.hear(arrival, &self.account, greeted_ns, at.time_ns));
         (self.heard, self.heard_position) = (at, Some(position));
         self.first_heard_ns.get_or_insert(at.time_ns);
         if arrival.overtaken().is_some() {

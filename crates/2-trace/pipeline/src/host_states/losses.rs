@@ -90,8 +90,8 @@ impl Losses {
         }
     }
 
-    /// To be called before the account hears the arrival.
-    pub(super) fn hear(&mut self, arrival: &Arrival, account: &Account, now_ns: i64) {
+    /// To be called before the account hears the arrival. `greeted_ns` is given while the host has had no watermark.
+    pub(super) fn hear(&mut self, arrival: &Arrival, account: &Account, greeted_ns: Option<i64>, now_ns: i64) {
         let first_cut_ns = arrival.batches.first().map_or(now_ns, |batch| batch.cluster_cut_ns());
         let (heard_ns, dropped) = account.last_heard(arrival.stream).unwrap_or((first_cut_ns, 0));
         if arrival.report.dropped.values().fold(0, |sum: u64, &count| sum.saturating_add(count)) > dropped {
@@ -107,7 +107,8 @@ impl Losses {
                 _ => None,
             });
             // A new stream's counts can come before any of its batches, whose cuts may be well after their spans.
-            let earlier_ns = arrival.backlog_since_ns.into_iter().chain(self.reached.map(|it| it.1)).min();
+            let earlier_ns =
+                arrival.backlog_since_ns.into_iter().chain(self.reached.map(|it| it.1).or(greeted_ns)).min();
             let reached_ns = own.map(|it| it.1).chain(first_ns).next().or(earlier_ns);
             self.note(reached_ns.map_or(heard_ns, |ns| ns.min(heard_ns)), now_ns);
         }

@@ -168,6 +168,21 @@ fn a_drop_that_its_agent_counts_is_no_such_hole() {
     assert!(linked.progress.uncovered.is_empty());
 }
 
+/// Its capture is 20 s behind, so the spans that it has dropped can be older than any cut. Its batches are pushed back.
+#[test]
+fn a_drop_before_any_watermark_reaches_back_to_the_hosts_greeting() {
+    let mut host_states = HostStates::of_all();
+    let mut greeting = arrival("h", 1, 0..0);
+    greeting.batches.push(BatchArrival::new(0, 0, at(1.0).time_ns, Taken::Greeting));
+    host_states.enter(log_object(), at(1.0), Some(vec![greeting]));
+    for (second, dropped) in [(37.0, 0), (38.0, 1)] {
+        let mut refused = Arrival { backlog_since_ns: Some(at(21.0).time_ns), ..arrival("h", 1, 0..0) };
+        refused.report.dropped.insert("spool_full".into(), dropped);
+        host_states.enter(log_object(), at(second), Some(vec![refused]));
+    }
+    assert_eq!(seconds(&host_states.host_state("h").loss_periods()), [[1001, 1038]]);
+}
+
 /// Ships a batch that its agent takes to have been cut at some second, and that comes at another.
 fn ship_at(host_states: &mut HostStates, number: u64, cut_s: f64, at_s: f64) {
     let (mut shipped, watermark_ns) = (arrival("h", 1, number..number + 1), at(cut_s).time_ns);
