@@ -21,8 +21,8 @@ pub(crate) struct Addresses {
     /// An address that has lost its hosts stays until the next [tidying](Self::forget_before).
     tenures: DenseMap<[u8; 16], SmallVec<[Tenure; 1]>>,
     by_host: FxHashMap<Name, Vec<[u8; 16]>>,
-    /// The hosts under whose names another machine has only greeted, each with when it last did.
-    greetings: FxHashMap<Name, i64>,
+    /// The hosts under whose names another machine has only greeted, each with when one first and last did.
+    greetings: FxHashMap<Name, [i64; 2]>,
 }
 
 /// In cluster time.
@@ -72,15 +72,15 @@ impl Addresses {
             if until_ns.saturating_sub(claimed_ns) < GLIMPSE_NS_MAX
                 && (from_ns == i64::MIN || addresses.iter().any(is_displaced))
             {
-                let greeted_ns = self.greetings.entry(host).or_insert(claimed_ns);
-                *greeted_ns = claimed_ns.max(*greeted_ns);
+                let [first_ns, last_ns] = self.greetings.entry(host).or_insert([claimed_ns; 2]);
+                (*first_ns, *last_ns) = (claimed_ns.min(*first_ns), claimed_ns.max(*last_ns));
             }
         }
     }
 
-    /// A host under whose name a machine greeted within this period, and had no batch to keep its addresses with.
-    pub fn greeted_within(&self, from_ns: i64, until_ns: i64) -> Option<Name> {
-        self.greetings.iter().filter(|(_, ns)| (from_ns..=until_ns).contains(ns)).map(|(&host, _)| host).min()
+    /// The hosts under whose names a machine greeted within this period, and had no batch to keep its addresses with.
+    pub fn greeted_within(&self, from_ns: i64, until_ns: i64) -> impl Iterator<Item = Name> {
+        self.greetings.iter().filter(move |(_, ns)| ns[0] <= until_ns && from_ns <= ns[1]).map(|(&host, _)| host)
     }
 
     pub fn has_greetings(&self) -> bool {
@@ -88,7 +88,7 @@ impl Addresses {
     }
 
     pub fn forget_greetings_before(&mut self, time_ns: i64) {
-        self.greetings.retain(|_, greeted_ns| *greeted_ns >= time_ns);
+        self.greetings.retain(|_, [_, last_ns]| *last_ns >= time_ns);
     }
 
     /// Very seldom wrong.

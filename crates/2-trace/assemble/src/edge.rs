@@ -213,7 +213,7 @@ impl<'a> LoneSpan<'a> {
         let (from_ns, peer) = (self.period_ns().0, self.peer_by_address());
         let find = |hosts, why| coverage.survey.holes.find(hosts, why, from_ns, began_by_ns);
         let suspect = self.find_suspect(peer, Why::Behind, |hosts| find(hosts, Why::GivenUp));
-        let greeted = || addresses.greeted_within(from_ns.saturating_sub(GIVEN_UP_AFTER_NS), began_by_ns);
+        let greeted = || addresses.greeted_within(from_ns.saturating_sub(GIVEN_UP_AFTER_NS), began_by_ns).min();
         let silent = || find(Hosts::All, Why::Behind).or_else(|| find(Hosts::All, Why::GivenUp));
         let unheard = suspect.map(|hole| hole.host).or_else(greeted);
         unheard.map(Gap::UnheardAgent).or_else(|| Some(Gap::SilentAgent(silent()?.host)))
@@ -241,11 +241,18 @@ impl<'a> LoneSpan<'a> {
         if let Some(host) = self.owner.filter(is_silent).filter(|_| !self.needs_no_callee()) {
             return unless_it_comes(Gap::AgentSilent(host));
         }
+        if can_wait && self.awaits_greeted_agent() {
+            return Some(recheck);
+        }
         if !self.is_indirect() && !self.is_retracted() {
             return None;
         }
         if self.may_be_at_a_clashing_agent() {
-            return unless_it_comes(Gap::PeerUnproven(None));
+            return if self.needs_no_callee() {
+                Some(Edge::Elsewhere)
+            } else {
+                unless_it_comes(Gap::PeerUnproven(None))
+            };
         }
         let behind = |peer, why| self.find_hole(peer, why, from_ns, began_by_ns.saturating_add(MARGIN_NS));
         if let Some(hole) = behind(self.peer, Why::Behind).or_else(|| behind(self.peer, Why::GivenUp)) {
@@ -433,9 +440,18 @@ impl<'a> LoneSpan<'a> {
     fn may_be_at_a_clashing_agent(&self) -> bool {
         let (from_ns, until_ns) = self.period_ns();
         let from_ns = from_ns.saturating_sub(GIVEN_UP_AFTER_NS);
-        self.owner.is_none()
-            && self.has_other_side()
-            && self.fleet.addresses.was_only_glimpsed(peer_of(self.span), from_ns, until_ns)
+        self.owner.is_none() && self.fleet.addresses.was_only_glimpsed(peer_of(self.span), from_ns, until_ns)
+    }
+
+    /// Until such an agent's first batch, the others under its name seem to report for it. One that is late by less than
+    /// a deadline has sent that batch by the time of any later span.
+    fn awaits_greeted_agent(&self) -> bool {
+        let (addresses, (from_ns, until_ns)) = (&self.fleet.addresses, self.period_ns());
+        let may_be_peer = |host| self.is_indirect() || self.owner == Some(host);
+        addresses.has_greetings()
+            && addresses
+                .greeted_within(from_ns.saturating_sub(WAIT_NS), until_ns.saturating_add(MARGIN_NS))
+                .any(may_be_peer)
     }
 
     /// Another host that claims the address, and may yet report the other side.

@@ -268,27 +268,70 @@ fn a_clashing_agent_that_has_only_greeted_is_not_taken_for_a_machine_with_no_age
     }
 }
 
-fn call_to_a_greeted_clashing_agent_behind_a_virtual_ip() -> Vec<Trace> {
+#[test]
+fn nor_by_a_call_that_gave_it_up() {
+    let client = Span { status: 0, error: Some(true), ..call(1, 1, 2, 4500, 4510)[0] };
+    let traces = play(0..20, |worker_id, second| {
+        if second == 1 {
+            worker_id.know(greeted(client.peer, at_ns(1) + 200 * MILLISECOND_NS));
+        }
+        report(worker_id, 1, second, (second == 5).then(|| lone(client)));
+        let (_, mut linked) = batch(2, at_ns(second), Vec::new());
+        linked.progress.addresses.clear();
+        worker_id.accept(&[&linked]);
+    });
+    assert_eq!((outline(&traces), traces[0].root().unobserved_beyond), (vec!["2".into()], false));
+}
+
+fn call_to_a_greeted_clashing_agent_behind_a_virtual_ip(comes_s: i64) -> Vec<Trace> {
     let [client, server] = behind_nat(call(1, 1, 2, 4500, 4510));
     play(0..20, |worker_id, second| {
         if second == 1 {
             worker_id.know(greeted(server.local, at_ns(1) + 200 * MILLISECOND_NS));
         }
         report(worker_id, 1, second, (second == 5).then(|| lone(client)));
-        report(worker_id, 2, second, (second == 10).then(|| request(server, &[])));
+        report(worker_id, 2, second, (second == comes_s).then(|| request(server, &[])));
     })
 }
 
 #[test]
+fn a_clashing_agent_that_has_only_just_greeted_is_waited_for_behind_a_virtual_ip() {
+    assert_eq!(outline(&call_to_a_greeted_clashing_agent_behind_a_virtual_ip(10)), ["2 3"]);
+}
+
+/// Its first batch gives the address back to the host, whose other agent has made the call and reported past it.
+#[test]
+fn it_is_still_waited_for_once_it_has_claimed_its_address_again() {
+    let [client, server] = call(1, 2, 9, 4500, 4510);
+    let server = Span { instance: client.instance, ..server };
+    let traces = play(0..20, |worker_id, second| {
+        let addresses = [client.local, server.local].map(|it| (it.ip(), i64::MIN, i64::MAX)).into();
+        let glimpsed = greeted(server.local, at_ns(1) + 200 * MILLISECOND_NS);
+        match second {
+            1 => worker_id.know(glimpsed),
+            // A third machine greets.
+            5 => worker_id.know(KnownHost { since_ns: at_ns(5), ..greeted(call(1, 7, 1, 0, 0)[0].local, at_ns(5)) }),
+            6 => worker_id.know(KnownHost { addresses, ..glimpsed }),
+            _ => {}
+        }
+        let fragment = [(5, lone(client)), (10, request(server, &[]))].into_iter().filter(|it| it.0 == second);
+        let (_, mut linked) = batch(2, at_ns(second), fragment.map(|it| it.1).collect());
+        linked.progress.addresses.clear();
+        worker_id.accept(&[&linked]);
+    });
+    assert_eq!(outline(&traces), ["2 3"]);
+}
+
+#[test]
 fn a_clashing_agent_that_has_only_greeted_is_noted_behind_a_virtual_ip() {
-    let trace = &call_to_a_greeted_clashing_agent_behind_a_virtual_ip()[0];
+    let trace = &call_to_a_greeted_clashing_agent_behind_a_virtual_ip(15)[0];
     assert!(trace.notes == ["unheard_agent:h2".into()] && trace.confidence < Some(0.9), "{trace:?}");
 }
 
 #[test]
 #[should_panic(expected = "a damaged trace is complete")]
 fn known_issue_a_clashing_agent_that_has_only_greeted_is_missed_behind_a_virtual_ip() {
-    let traces = call_to_a_greeted_clashing_agent_behind_a_virtual_ip();
+    let traces = call_to_a_greeted_clashing_agent_behind_a_virtual_ip(15);
     assert!(!traces[0].is_complete() || traces.len() == 1, "a damaged trace is complete");
 }
 
