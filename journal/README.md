@@ -32,6 +32,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Errors that leave no sign](errors-without-signs.md)
 - [What the agent has not proved](unproven-spans.md)
 - [A CI whose verdicts do not depend on the machine](steady-ci.md)
+- [Why whole runs of CI failed by chance](chance-failures.md)
 - [Choosing a request's traces together](families.md)
 - [A denial needs its whole scope](denials.md)
 - [An unsure call that waits for a long request](unsure-calls.md)
