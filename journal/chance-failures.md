@@ -16,7 +16,7 @@ The machine had a load average of 80 to 240 on 32 cores throughout, far above CI
 | `secured::` | A second after the load, its stopped agents rightly turn "never seen" into "not found, but nothing was captured" | Searches every half second after the same load | It asks about the time in which they ran, and that no later answer speaks of a key |
 | Tests of credentials | A stall of 1.5 s ends a handshake, and one of 2 s a connection whose buffer is full | See below | The clock is held |
 | `hand-offs`, Apache's client | A deadlock in the test's service | See below | The pool has no limit |
-| `hand-offs`, .NET | A race at each new connection. One run of CI came within 2.5 points of its floor | 1 of 3 runs failed. See below | Most users connect ahead |
+| `hand-offs`, .NET | A race at each new connection. One run of CI came within 2.5 points of its floor | 1 of 3 runs failed. See below | Open |
 
 **The wall clock's phase is a hidden seed.** Both faults of the product depended only on where a run fell in steps of 10 s, so three passes said little.
 A check that waits for a verdict should be swept over the phases once. The browser's test was at first given a fixed phase, which would have hidden the fault.
@@ -49,13 +49,13 @@ Of `aspnet10`'s wrong links, 96 to 502 a run were of connections' first requests
 
 | Option | `aspnet10` | `bookings-aspnet10` | |
 | --- | --- | --- | --- |
-| As it was, with floors of 93% | 95.0 to 99.3%, and from 91.1% with a staged stop of 1.3 s | 97.1 to 98.7%, and once 83.5% | |
+| As it was, with floors of 93% | 95.0 to 99.3%, and from 91.1% with a staged stop of 1.3 s | 97.1 to 98.7%, and once 83.5%, at a load average of 212 | |
 | Let the thread's context vouch for such a call | | | The real mend, and not tried |
 | A longer run, or no score for the first second | | | Dilutes or drops the case |
 | 400 of the 500 users connect ahead | 98.9 to 99.9%, and from 94.6% with the stop | 97.5 to 98.3% | The first attempt. Its floor of 97% was not safe |
-| 480 do, with floors of 97 and 95% | 99.4 to 100% in 10 runs, 5 with the stop | 97.2 to 98.2% in the same | **Taken** |
+| 480 do, with floors of 97 and 95% | 99.4 to 100% in 10 runs, 5 with the stop | 97.2 to 98.2% in the same | Taken back |
 
-The old load still runs, with its bound on sure links. Its floor is now 70%, which is lower than it was: a crowd of new connections that fell from 98 to 75% would show only in `.ci/checks/hand-offs all`.
+That last design (`a585ae1b`) kept the old load only with a floor of 70%. A second reader rejected it as a loosened check, and the load and floors are as they were.
 I first took `bookings-aspnet10` for steady, on 24 runs. In its bad run later calls went unobserved too, perhaps because 256 scans in vain make scans rare.
 
 ## What was only starvation

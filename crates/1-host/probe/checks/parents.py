@@ -127,7 +127,6 @@ def main() -> None:
     parser.add_argument("--core", type=int, default=0, help="which of this script's cores a saturated relay gets")
     parser.add_argument("--warm-until", default="observed", help="a word of the records, such as a rule's name")
     parser.add_argument("--users", type=int, default=500)
-    parser.add_argument("--pooled", type=int, default=0, help="how many of those connect ahead of the run")
     parser.add_argument("--sure", type=float, default=95, help="the percentage of sure links that must be right")
     parser.add_argument("--hindrance", help="what the agent must say that it needs to follow the runtime")
     parser.add_argument("--keep", type=Path, help="a new folder for the records and the truth")
@@ -154,7 +153,7 @@ def main() -> None:
         if RULE.search(run(REQPATH, "status")) if options.cluster else f'"{options.warm_until}"' in records.read_text():
             break
     since_ns = time.time_ns() + int(1e9 * options.settle)
-    served(lab.start_users(options.users, options.settle + options.seconds, options.shapes, options.pooled))
+    served(lab.start_users(options.users, options.settle + options.seconds, options.shapes))
     status = run(REQPATH, "status") if options.cluster else ""
     summary = agent.stop()
     if options.against_packets:

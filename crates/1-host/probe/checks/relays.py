@@ -102,9 +102,8 @@ class Lab:
         settings = ("OTEL_SERVICE_NAME=relay", f"NODE_PATH={INSTALLED}/node_modules", "PYTHONDONTWRITEBYTECODE=1")
         return self.relay.serve("relay", 8000, *wrapper, "env", *settings, *COMMANDS[runtime], cwd=SERVICES)
 
-    def start_users(self, count: int, seconds: float, shapes: list[str], pooled: int = 0) -> Process:
-        world: list[Word] = ["env", f"POOLED={pooled}", INSTALLED / "world"]
-        return self.users.start("users", *world, "users", count, seconds, *shapes)
+    def start_users(self, count: int, seconds: float, shapes: list[str]) -> Process:
+        return self.users.start("users", INSTALLED / "world", "users", count, seconds, *shapes)
 
 
 def served(users: Process) -> int:

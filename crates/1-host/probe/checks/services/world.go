@@ -1,9 +1,7 @@
 // The users of a relay, and its callee.
 //
 //	world callee MEDIAN_MS
-//	[POOLED=COUNT] world users COUNT SECONDS SHAPE...
-//
-// Pooled users connect ahead of the run, as a caller's pool does. The others connect as they first ask.
+//	world users COUNT SECONDS SHAPE...
 package main
 
 import (
@@ -39,14 +37,10 @@ func answer(line net.Conn, medianMs float64) {
 	}
 }
 
-func connect() (net.Conn, error) {
-	return net.Dial("tcp", "198.18.0.2:8000")
-}
-
 // One request after another, until the end or a failure.
-func use(open func() (net.Conn, error), shapes []string, run context.Context, served *atomic.Int64) error {
+func use(shapes []string, run context.Context, served *atomic.Int64) error {
 	time.Sleep(time.Duration(rand.Intn(1e9)))
-	line, err := open()
+	line, err := net.Dial("tcp", "198.18.0.2:8000")
 	if err != nil {
 		return err
 	}
@@ -78,27 +72,16 @@ func main() {
 			}
 		}
 	}
-	pooled, _ := strconv.Atoi(os.Getenv("POOLED"))
-	opens := make([]func() (net.Conn, error), int(number(2)))
-	for user := range opens {
-		opens[user] = connect
-		if user < pooled {
-			line, err := connect()
-			opens[user] = func() (net.Conn, error) { return line, err }
-			time.Sleep(2 * time.Millisecond)
-		}
-	}
 	var served, failed atomic.Int64
 	var users sync.WaitGroup
 	run, stop := context.WithTimeout(context.Background(), time.Duration(number(3)*1e9))
 	defer stop()
 	run, _ = signal.NotifyContext(run, syscall.SIGTERM)
-	for _, open := range opens {
-		open := open
+	for user := 0.0; user < number(2); user++ {
 		users.Add(1)
 		go func() {
 			defer users.Done()
-			if err := use(open, os.Args[4:], run, &served); err != nil && failed.Add(1) == 1 {
+			if err := use(os.Args[4:], run, &served); err != nil && failed.Add(1) == 1 {
 				fmt.Println(err)
 			}
 		}()
