@@ -51,8 +51,12 @@ spec:
           volumeMounts:
             - { name: spool, mountPath: /spool }
             - { name: credentials, mountPath: /credentials, readOnly: true }
+            # For the other pods' CPU quotas and pressure.
+            - { name: control-groups, mountPath: /host/cgroup, readOnly: true }
       volumes:
         - name: spool
           hostPath: { path: /var/lib/reqpath-agent, type: DirectoryOrCreate }
         - name: credentials
           secret: { secretName: reqpath-agent, defaultMode: 0400 }
+        - name: control-groups
+          hostPath: { path: /sys/fs/cgroup, type: Directory }

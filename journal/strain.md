@@ -33,4 +33,20 @@ A victim's control group is often deleted with it, so `memory.events` is no use.
 A review by another model found two more faults. An agent in a container read each workload's own `/sys/fs/cgroup`, where that could have put a pipe and stopped the capture; it now goes without.
 And a process that had exited up to 15 s before somebody else's kill passed for its victim.
 
-Not tried live: memory and I/O pressure, and cgroup v2's quota. Only unit tests cover their thresholds.
+## Agents in containers
+
+In a cgroup namespace, another pod's group is named `/../../pod/app`, and the container's own `/sys/fs/cgroup` does not reach it.
+
+| Option | Verdict |
+| --- | --- |
+| `setns` into the host's namespace | No. It needs `SYS_ADMIN`, and still a mount |
+| Read through `/proc/1/root` | No. It needs no manifest, but the manifest would then not show what the agent reads |
+| **Mount the host's hierarchy, and find the agent's own group in it** | Chosen. That gives the names which `..` hides. The mounts come from `mountinfo`, so no path is fixed any more |
+
+`.ci/strain` now has a second round, with agents in a cgroup namespace. The earlier agent read a quota there as "waited for a processor", and said nothing of a throttled disk.
+
+- All eight scenes were first in one round. The verdict then named no culprit for three or four of them, by its rule for a machine on which most services slow down together. The second round has calm services for that reason.
+- A memory limit under a file of 24 MiB first read "waited for its disks". The kernel had counted 25% of I/O pressure and 2% of memory pressure, since pages that are evicted before their second use are no working set. With a limit that is lowered under a warm cache, it reads "waited for memory".
+  The threshold was left alone: any reader of large files has a little memory pressure.
+
+Not tried live: cgroup v2's quota, since the test machine gives the CPU controller to version 1.

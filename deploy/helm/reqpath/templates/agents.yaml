@@ -80,8 +80,11 @@ spec:
             - { name: spool, mountPath: /spool }
             - { name: credentials, mountPath: /credentials, readOnly: true }
             - { name: rules, mountPath: /rules, readOnly: true }
+            # For the other pods' CPU quotas and pressure.
+            - { name: control-groups, mountPath: /host/cgroup, readOnly: true }
       volumes:
         - { name: spool, hostPath: { path: /var/lib/{{ $name }}-agent, type: DirectoryOrCreate } }
         - { name: credentials, secret: { secretName: {{ $name }}-agent, defaultMode: 0400 } }
         - { name: rules, configMap: { name: {{ $name }}-rules } }
+        - { name: control-groups, hostPath: { path: /sys/fs/cgroup, type: Directory } }
 {{- end }}

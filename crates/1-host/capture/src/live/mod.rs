@@ -7,6 +7,7 @@ mod check;
 mod clients;
 mod clock;
 mod conntrack;
+mod control_groups;
 mod environment;
 mod evidence;
 mod filter;

@@ -3,12 +3,14 @@
 //! The counters are read for a few instances at each report, so the cost does not grow with the host.
 
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
 use foldhash::HashMap;
 use procfs::process::Process;
 use procfs::{FromRead, IoPressure};
 use reqpath_records::{Instance, SECOND_NS, Span, Strain, Strains};
 
+use super::control_groups::Mounts;
 use super::processes;
 
 const READINGS_APART_NS: i64 = SECOND_NS;
@@ -146,19 +148,13 @@ impl Watched {
 }
 
 impl Groups {
-    /// None for a group outside the agent's own cgroup namespace. A process's own view of it could be any file.
     fn of(pid: i32) -> Groups {
+        static MOUNTS: LazyLock<Mounts> = LazyLock::new(Mounts::own);
         let groups = Process::new(pid).and_then(|process| process.cgroups()).map(|it| it.0).unwrap_or_default();
-        let find = |controller: Option<&str>, mounts: &[&str], file: &str| {
-            let group = groups
-                .iter()
-                .find(|it| controller.map_or(it.hierarchy == 0, |own| it.controllers.iter().any(|it| it == own)))?;
-            let folders = mounts.iter().map(|mount| PathBuf::from(format!("/sys/fs/cgroup{mount}{}", group.pathname)));
-            folders.filter(|_| !group.pathname.contains("..")).find(|folder| folder.join(file).exists())
-        };
+        let find = |controller, file| MOUNTS.folder_of(&groups, controller).filter(|it| it.join(file).exists());
         Groups {
-            cpu: find(Some("cpu"), &["/cpu"], "cpu.stat").or_else(|| find(None, &[""], "cpu.stat")),
-            pressure: find(None, &["", "/unified"], "io.pressure"),
+            cpu: find(Some("cpu"), "cpu.stat").or_else(|| find(None, "cpu.stat")),
+            pressure: find(None, "io.pressure"),
         }
     }
 }
