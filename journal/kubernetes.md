@@ -27,5 +27,5 @@ Founding cannot be a hook: `helm install --wait` runs those only once the pods a
 
 - The test cluster has one machine, one zone and no effective `CAP_BPF`. The chart's probes, its spread over zones and its disruption budget are accepted by a real API server, and not exercised.
 - The Dockerfile's build has not run, for want of a registry. The check's image has the files that the same script gives it.
-- Every node's pod mounts all nodes' keys. Changing credentials needs a pod that the chart does not make, and has not been run.
+- A node's machine gets [all nodes' keys](bugs/A74-pods-mount-all-keys.md). Changing credentials needs a pod that the chart does not make.
 - A trace names a ClusterIP by the Service that has it now.

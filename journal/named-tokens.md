@@ -18,5 +18,4 @@ The catalog brings three ways in which a withdrawn token could live on, and each
 
 The log's entry is written when its request is dropped, and not when it is answered, or a caller could stay out of it by hanging up. It is off by default, because searches hold the ids that the cluster otherwise keeps only as hashes.
 
-**Not done:** a pod that mounts only its own node's key (A74). A StatefulSet has one template. `subPathExpr` would show the container one file, but that file is never updated, which a rotation needs.
-One StatefulSet for each node would do, and would replace the pods and volumes of every installed chart.
+A pod that mounts only its own node's key [came later](bugs/A74-pods-mount-all-keys.md).

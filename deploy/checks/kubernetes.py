@@ -23,6 +23,7 @@ PORTS = {"prod": 30001, "staging": 30002}
 NGINX = """daemon off; master_process off; pid /tmp/pid; events {} http { access_log off; client_body_temp_path /tmp;
 proxy_temp_path /tmp; fastcgi_temp_path /tmp; uwsgi_temp_path /tmp; scgi_temp_path /tmp; server { listen 8080; %s } }"""
 FRONT = "location /cart { proxy_pass http://cart:8080; } location /ledger { proxy_pass http://ledger:8080; }"
+UNSEARCHED = ("proc", "sys", "dev", "data", "lib", "lib64")
 sent: Counter[tuple[str, int]] = Counter()
 
 
@@ -116,12 +117,50 @@ def install() -> None:
         place = {"local": {"path": f"/var/lib/volume-{number}"}}
         affinity = {"required": {"nodeSelectorTerms": [{"matchExpressions": [node]}]}}
         apply("PersistentVolume", f"volume-{number}", spec={**volume, **place, "nodeAffinity": affinity})
-    helm("install", "image=lab.test/reqpath:1")
+    # An upgrade begins with the mounts of the earlier chart.
+    helm("install", "image=lab.test/reqpath:1", *["nodes.mountAllKeys=true"] * ("--upgrade" in sys.argv))
 
 
 def secret(holder: str) -> dict[str, str]:
     data = json.loads(run("kubectl", "-n", "tracing", "get", "secret", f"reqpath-{holder}", "-o", "json"))["data"]
     return {name: base64.b64decode(text).decode() for name, text in data.items()}
+
+
+def check_mounted_keys() -> bool:
+    """Each node's container has its own key, as the Secret has it now, and no other."""
+    keys = {name: text for name, text in secret("node").items() if name.endswith(".credentials")}
+    found = {}
+    for pid in run("pgrep", "-f", "^reqpath node --config").split():
+        own = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2].rpartition("/")[2].replace("toml", "credentials")
+        search = (
+            "grep",
+            "-rlsF",
+            "PRIVATE KEY-----",
+            "--exclude=reqpath",
+            *(f"--exclude-dir={it}" for it in UNSEARCHED),
+        )
+        files = subprocess.run([*search, f"/proc/{pid}/root/"], capture_output=True, text=True, check=False).stdout
+        found[own] = [Path(file).read_text() for file in files.splitlines()]
+    assert found == {name: [text] for name, text in keys.items()}, {name: len(it) for name, it in found.items()}
+    return True
+
+
+def rotate_credentials() -> None:
+    """As the manual says: each step in a pod, and then the nodes are restarted."""
+    tracing = ("kubectl", "-n", "tracing")
+    run(*tracing, "create", "serviceaccount", "rotation")
+    run(*tracing, "create", "role", "rotation", "--verb=get,patch", "--resource=secrets")
+    run(*tracing, "create", "rolebinding", "rotation", "--role=rotation", "--serviceaccount=tracing:rotation")
+    command = ["reqpath", "rotate-credentials", "--dir=/tmp/files", "--kubernetes-secrets=reqpath"]
+    container = {"name": "step", "image": "lab.test/reqpath:2", "command": command}
+    for step in (1, 2, 3):
+        pod = {"containers": [container], "restartPolicy": "Never", "serviceAccountName": "rotation"}
+        apply("Pod", f"step-{step}", "tracing", spec=pod)
+        run(*tracing, "wait", f"pod/step-{step}", "--for=jsonpath={.status.phase}=Succeeded", "--timeout=120s")
+        for restarted in ["statefulset/reqpath", *["daemonset/reqpath-agent"] * (step == 1)]:
+            run(*tracing, "rollout", "restart", restarted)
+            run(*tracing, "rollout", "status", restarted, "--timeout=200s")
+        eventually(f"the nodes have the keys of step {step}", check_mounted_keys)
 
 
 class Reader:
@@ -204,6 +243,7 @@ def main() -> None:
     if "--upgrade" in sys.argv:
         helm("upgrade", "image=lab.test/reqpath:2", "finishUpgrade=true")
         assert secret("authority") == authority
+    eventually("each node has only its own key", check_mounted_keys)
     stop.set()
     visitor.join()
     if "--upgrade" not in sys.argv:
@@ -212,6 +252,12 @@ def main() -> None:
     ledger = reader.api("status")["ledger"]
     assert ledger["refused"] == 0 and "Canary77" not in reader.text("api/v1/export"), ledger
     check_api_load()
+    if "--upgrade" in sys.argv:
+        rotate_credentials()
+        reader, since = Reader(), time.time_ns() // 10**6
+        eventually(
+            "new requests are traced", lambda: visit("staging") and reader.api(f"traces?since={since}")["traces"]
+        )
 
 
 if __name__ == "__main__":

@@ -19,6 +19,11 @@ pub struct Secrets {
 }
 
 impl Secrets {
+    /// It is also the name of the nodes' StatefulSet.
+    pub fn prefix(&self) -> Option<&str> {
+        self.prefix.as_deref()
+    }
+
     /// Fills the folder from the Secrets, has it changed, and writes it back.
     pub fn around<T>(&self, dir: &Path, change: impl FnOnce() -> Result<T>) -> Result<T> {
         let Some(prefix) = &self.prefix else { return change() };

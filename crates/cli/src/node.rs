@@ -15,6 +15,9 @@ pub struct Args {
     /// The node's configuration, as `reqpath init` or `reqpath cluster up` writes it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// The node's credentials, if the file that its configuration names is missing, as in a pod that mounts them apart
+    #[arg(long, value_name = "FILE", env = "REQPATH_FALLBACK_CREDENTIALS")]
+    fallback_credentials: Option<PathBuf>,
     /// Wait for `reqpath cluster restore`, even where a first node would found an empty cluster unasked
     #[arg(long)]
     for_restore: bool,
@@ -33,7 +36,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if std::process::id() == 1 {
         tokio::spawn(async { interrupted().await.map(|()| std::process::exit(0)) });
     }
-    let (program, config) = (std::env::current_exe(), Config::load(&args.config)?);
+    let (program, mut config) = (std::env::current_exe(), Config::load(&args.config)?);
+    if config.credentials.as_ref().is_some_and(|file| !file.exists()) {
+        config.credentials = args.fallback_credentials.or(config.credentials);
+    }
     let kubernetes = args.kubernetes_node.as_ref().map(|_| Api::in_pod()).transpose().context("--kubernetes-node")?;
     // After a broken invariant the other nodes should take over, and they do so only when this one is gone.
     // A reader's question would go to each of them in turn, so it fails alone.

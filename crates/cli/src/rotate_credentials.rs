@@ -31,9 +31,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              stop trusting the old certificates; hand those out too if a node's key may have leaked.",
         ),
     };
-    print_line(format!(
-        "Step {number} of 3. Copy each node-N.credentials to its node, which takes it up within a second.\n{then}"
-    ))
+    let first = match args.secrets.prefix() {
+        Some(nodes) => format!(
+            "A node's pod keeps the key that it started with, so restart them:\n\n  \
+             kubectl rollout restart statefulset/{nodes} && kubectl rollout status statefulset/{nodes}\n"
+        ),
+        None => "Copy each node-N.credentials to its node, which takes it up within a second.".into(),
+    };
+    print_line(format!("Step {number} of 3. {first}\n{then}"))
 }
 
 fn take_step(args: &Args) -> anyhow::Result<Rotation> {

@@ -11,6 +11,10 @@ nodes:
   # Found a new cluster at installation. With false the nodes wait for `reqpath cluster restore`.
   # To a tool that applies `helm template`, every change is an installation: set it to false once the cluster runs.
   found: true
+  # A node's pod mounts only its own key. An image before 0.3.0 needs all of them mounted.
+  mountAllKeys: false
+  # Further keys of the Secret NAME-node to put beside the nodes' configurations, such as an S3 store's `ca_file`.
+  otherFiles: []
   storage:
     # With false, a pod's data goes with it. That is only for a trial.
     persistent: true

@@ -2,7 +2,7 @@
 
 #[test]
 #[should_panic(expected = "one Secret has them all")]
-fn known_issue_a_nodes_pod_mounts_only_its_own_key() {
+fn known_issue_a_nodes_machine_gets_only_that_nodes_key() {
     let nodes = include_str!("../../../../deploy/helm/reqpath/templates/nodes.yaml");
     assert!(!nodes.contains("secretName: {{ $name }}-node,"), "one Secret has them all");
 }

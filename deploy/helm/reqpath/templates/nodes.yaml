@@ -39,7 +39,10 @@ spec:
   minReadySeconds: 10
   selector: { matchLabels: {{ $labels }} }
   template:
-    metadata: { labels: {{ $labels }} }
+    metadata:
+      labels: {{ $labels }}
+      # A new alias is in new certificates, which only a new pod mounts.
+      annotations: { checksum/aliases: {{ toJson .Values.aliases | sha256sum | quote }} }
     spec:
       serviceAccountName: {{ $name }}-node
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
@@ -57,6 +60,7 @@ spec:
           env:
             - { name: NUMBER, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+            - { name: REQPATH_FALLBACK_CREDENTIALS, value: /credentials/node.credentials }
           ports: [{ name: https, containerPort: 7700 }, { name: peers, containerPort: 7750 }]
           readinessProbe: { httpGet: { path: /ready, port: https, scheme: HTTPS }, periodSeconds: 2, timeoutSeconds: 2 }
           # A node that waits for the others is alive, and a restart would not help it.
@@ -65,9 +69,30 @@ spec:
           resources: {{ toJson .Values.nodes.resources }}
           volumeMounts:
             - { name: files, mountPath: /etc/reqpath, readOnly: true }
+            {{- if not .Values.nodes.mountAllKeys }}
+            - { name: keys, mountPath: /credentials/node.credentials, subPathExpr: node-$(NUMBER).credentials, readOnly: true }
+            {{- end }}
             - { name: data, mountPath: /data }
       volumes:
+        {{- if .Values.nodes.mountAllKeys }}
         - { name: files, secret: { secretName: {{ $name }}-node, defaultMode: 0440 } }
+        {{- else }}
+        - { name: keys, secret: { secretName: {{ $name }}-node, defaultMode: 0440 } }
+        # A waiting node follows its configuration, and a mount of one file never changes. So all configurations are mounted.
+        # The list has room to spare, so that adding a node seldom restarts the others.
+        - name: files
+          secret:
+            secretName: {{ $name }}-node
+            defaultMode: 0440
+            optional: true
+            items:
+              {{- range untilStep 1 (div .Values.nodes.replicas 20 | add1 | mul 20 | int) 1 }}
+              - { key: node-{{ . }}.toml, path: node-{{ . }}.toml }
+              {{- end }}
+              {{- range .Values.nodes.otherFiles }}
+              - { key: {{ quote . }}, path: {{ quote . }} }
+              {{- end }}
+        {{- end }}
   {{- with .Values.nodes.storage }}
   {{- if .persistent }}
   volumeClaimTemplates:
