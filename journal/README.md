@@ -167,6 +167,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Labels, releases, and comparing two sets of requests](labels-and-comparing.md)
 - [Six hours and 14 days in the catalog](long-retention.md)
 - [Overviews of days, and fifty readers](long-overviews.md)
+- [Keeping heavy queries from ingest, light questions and a node's memory](heavy-queries.md)
 - [What queries and the watch cost](running-sums.md)
 - [Retention as a setting of the cluster](retention-setting.md)
 - [Roll-ups for the first view](rollups.md)

@@ -74,4 +74,4 @@ The commit that first moved it was not looked for.
 
 - At 300 MiB and sixteen times the traffic, two nodes were killed, and one then stood at 90% with nothing linked. One batch of every host must fit, and a node cannot know that size at its start.
 - No run had a real cgroup's limit.
-- Queries have limits of their own. Labels over a day with a million pods took 3.6 GiB on the node that was asked.
+- Queries have limits of their own. Labels over a day with a million pods took 3.6 GiB on the node that was asked, until they [got one](heavy-queries.md).

@@ -17,6 +17,9 @@ These were weighed on paper, and only the last was built.
 The danger of state in memory is a roll-out that passes for done because some agents are missing from the list. So hosts that ship and do not check in are listed as `unknown`, and count against it.
 A node passes a barrier before it sends rules or judges its agents, since a follower that lags would otherwise send an agent back.
 
+Later 24,000 scripted hosts each shipped one request, and then checked in 5,700 times a second in all, at three nodes of a release build. The machine's load was over 200.
+`/api/v1/agents` took 0.2 to 0.3 s. The Health page took 2.1 to 2.8 s in Chromium on the same four cores, and loads 17 MB of JSON before compression. The hosts did not ship meanwhile.
+
 ## Applying them
 
 Routes, words and ids are swapped between two batches. A change of the services' rules reuses what happens when a process calls `exec`: it is named again, and its connections doubt their owners.

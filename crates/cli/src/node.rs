@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if !reqpath_link::is_panic_contained() && !reqpath_platform::is_reading_thread() {
+        if !reqpath_link::is_panic_contained() && reqpath_platform::reading_priority().is_none() {
             std::process::exit(101);
         }
     }));

@@ -73,6 +73,10 @@ impl Crowd {
 /// Whether a question adds up more than a few minutes, or counts its traces anew. Those take turns and threads of their
 /// own, so that they hold up no view of the present.
 pub(crate) fn is_long(route: &MatchedPath, address: &Uri) -> bool {
+    SUMMING_ROUTES.contains(&route.as_str()) && !is_of_present(route, address)
+}
+
+pub(crate) fn is_of_present(route: &MatchedPath, address: &Uri) -> bool {
     #[derive(Deserialize)]
     struct Reach {
         since: Option<Moment>,
@@ -85,8 +89,7 @@ pub(crate) fn is_long(route: &MatchedPath, address: &Uri) -> bool {
         label.is_empty() && period.is_ok_and(|it| it.until_ns() - it.since_ns() <= SHORT_MAX.0 + SECOND_NS)
     };
     let is_view = SUMMING_ROUTES[..3].contains(&route.as_str());
-    SUMMING_ROUTES.contains(&route.as_str())
-        && !(is_view && serde_html_form::from_str(address.query().unwrap_or_default()).is_ok_and(is_short))
+    is_view && serde_html_form::from_str(address.query().unwrap_or_default()).is_ok_and(is_short)
 }
 
 pub(crate) async fn share(

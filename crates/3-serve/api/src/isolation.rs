@@ -7,33 +7,47 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
-use reqpath_platform::reading_threads;
-use tokio::runtime::Runtime;
+use reqpath_platform::{LocalMachine, Machine, Priority, reading_priority, reading_threads};
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 
 use crate::Problem;
-use crate::crowd::is_long;
+use crate::crowd::{is_long, is_of_present};
 
 /// Of all large answers that their readers have yet to take.
 const UNSENT_BYTES_MAX: usize = 512 << 20;
 /// Smaller answers are bounded by the number of connections, and get through when the large ones have no room.
 const SMALL_BYTES_MAX: usize = 64 << 10;
 /// The routes that hold up to 200,000 spans while they make an answer, and how many do so at once. The others wait.
-const BULKY_ROUTES: [&str; 6] = [
-    "/metrics/services",
-    "/tempo/api/search",
-    "/api/v1/export",
-    "/api/traces",
-    "/api/v3/traces",
-    "/api/v3/trace-summaries",
-];
+const BULKY_ROUTES: [&str; 6] =
+    [SCRAPED_ROUTE, "/tempo/api/search", "/api/v1/export", "/api/traces", "/api/v3/traces", "/api/v3/trace-summaries"];
 const BULKY_AT_ONCE: usize = 16;
+/// Alerts depend on it, so unlike the other bulky routes it keeps the usual priority.
+const SCRAPED_ROUTE: &str = "/metrics/services";
+/// They read every instance of their period.
+const FIELDS_ROUTES: [&str; 2] = ["/api/v1/query/fields", "/tempo/api/v2/search/tags"];
 
 /// Not those of queries' tasks, whose deadlines would pass while a large answer is encoded.
-pub static THREADS: LazyLock<Runtime> = LazyLock::new(|| reading_threads("answer"));
-/// A [long question](is_long) computes for seconds on end.
-static LONG_THREADS: LazyLock<Runtime> = LazyLock::new(|| reading_threads("long-answer"));
+pub static THREADS: LazyLock<Runtime> =
+    LazyLock::new(|| reading_threads("answer", Priority::Usual, LocalMachine.cores()));
+/// A [long question](is_long) or a bulky one computes for seconds on end.
+static HEAVY_THREADS: LazyLock<Runtime> =
+    LazyLock::new(|| reading_threads("heavy-answer", Priority::Low, LocalMachine.cores()));
+
+tokio::task_local! {
+    static IS_OF_PRESENT: bool;
+}
+
+/// Whether the calling task answers a view of the last few minutes.
+pub(crate) fn is_urgent() -> bool {
+    IS_OF_PRESENT.try_get().unwrap_or(false)
+}
+
+/// For work that all readers wait for, whichever of them begins it.
+pub(crate) fn runtime_for_all() -> Handle {
+    if reading_priority() == Some(Priority::Low) { THREADS.handle().clone() } else { Handle::current() }
+}
 
 #[derive(Clone)]
 pub(crate) struct Room {
@@ -43,6 +57,7 @@ pub(crate) struct Room {
 
 impl Default for Room {
     fn default() -> Self {
+        LazyLock::force(&THREADS);
         Room { turns: Arc::new(Semaphore::new(BULKY_AT_ONCE)), bytes: Arc::new(Semaphore::new(UNSENT_BYTES_MAX)) }
     }
 }
@@ -53,13 +68,19 @@ pub(crate) async fn isolate(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let _turn = if BULKY_ROUTES.contains(&route.as_str()) { room.turns.acquire().await.ok() } else { None };
+    let (path, address) = (route.as_str(), request.uri());
+    let is_bulky = BULKY_ROUTES.contains(&path);
+    let is_heavy = is_bulky && path != SCRAPED_ROUTE || FIELDS_ROUTES.contains(&path) || is_long(&route, address);
+    // A body is compressed as it is read, so that is done on the same threads.
+    let answer = IS_OF_PRESENT.scope(is_of_present(&route, address), async {
+        let (head, body) = next.run(request).await.into_parts();
+        axum::body::to_bytes(body, usize::MAX).await.ok().map(|body| (head, body))
+    });
+    let _turn = if is_bulky { room.turns.acquire().await.ok() } else { None };
     // Dropping the set ends the task, so a reader that leaves costs nothing more.
     let mut answering = JoinSet::new();
-    let threads = if is_long(&route, request.uri()) { &LONG_THREADS } else { &THREADS };
-    answering.spawn_on(next.run(request), threads.handle());
-    let (head, body) = answering.join_next().await.and_then(Result::ok).ok_or_else(fault)?.into_parts();
-    let body = axum::body::to_bytes(body, usize::MAX).await.map_err(|_| fault())?;
+    answering.spawn_on(answer, if is_heavy { &HEAVY_THREADS } else { &THREADS }.handle());
+    let (head, body) = answering.join_next().await.and_then(Result::ok).flatten().ok_or_else(fault)?;
     Ok(Response::from_parts(head, room.charge(body)?))
 }
 
@@ -93,7 +114,6 @@ impl AsRef<[u8]> for Charged {
 mod tests {
     use axum::Router;
     use axum::routing::get;
-    use reqpath_platform::is_reading_thread;
     use tower::ServiceExt;
 
     use super::*;
@@ -108,7 +128,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_panic_fails_only_its_question() {
-        let panics = async || assert!(!is_reading_thread(), "planted");
+        let panics = async || assert!(reading_priority().is_none(), "planted");
         let routes = isolated(Router::new().route("/panics", get(panics)).route("/works", get(())));
         assert_eq!(ask(&routes, "/panics").await.status(), StatusCode::INTERNAL_SERVER_ERROR);
         assert_eq!(ask(&routes, "/works").await.status(), StatusCode::OK);
@@ -120,7 +140,7 @@ mod tests {
         let (began, go_on) = (Arc::new(Semaphore::new(0)), Arc::new(std::sync::Barrier::new(2)));
         let (began_there, go_on_there) = (began.clone(), go_on.clone());
         let computes = async move || {
-            assert!(is_reading_thread());
+            assert!(reading_priority().is_some());
             began_there.add_permits(1);
             go_on_there.wait();
         };
@@ -131,6 +151,31 @@ mod tests {
         };
         let (answer, ()) = tokio::join!(ask(&routes, "/"), meanwhile);
         assert_eq!(answer.status(), StatusCode::OK);
+    }
+
+    #[tokio::test]
+    async fn heavy_questions_are_answered_and_encoded_at_a_low_priority_and_only_the_present_is_urgent() {
+        let answer = async || {
+            let is_urgent = is_urgent();
+            let shared = runtime_for_all().spawn(async { reading_priority() }).await.unwrap();
+            assert_eq!(shared, Some(Priority::Usual));
+            let encode = async move { Ok::<_, String>(format!("{:?} {is_urgent}", reading_priority().unwrap())) };
+            Body::from_stream(futures::stream::once(encode))
+        };
+        for (address, expected) in [
+            ("/api/v1/overview?since=1m", "Usual true"),
+            ("/api/v1/overview", "Usual true"),
+            ("/api/v1/traces", "Usual false"),
+            ("/metrics/services", "Usual false"),
+            ("/api/v1/overview?since=1d", "Low false"),
+            ("/api/v1/labels", "Low false"),
+            ("/api/v1/export", "Low false"),
+            ("/api/v1/query/fields", "Low false"),
+        ] {
+            let routes = isolated(Router::new().route(address.split('?').next().unwrap(), get(answer)));
+            let body = axum::body::to_bytes(ask(&routes, address).await.into_body(), 100).await.unwrap();
+            assert_eq!(body, expected, "{address}");
+        }
     }
 
     #[tokio::test]

@@ -64,16 +64,17 @@ pub fn ui() -> Router {
 /// With `more` routes, which get the same limits.
 pub fn router_with(traces: Arc<dyn Traces>, health: Option<Arc<dyn Health>>, more: Router<Arc<Sources>>) -> Router {
     let sources = Arc::new(Sources::new(traces, health));
+    let compression = CompressionLayer::new().quality(CompressionLevel::Fastest);
     Router::new()
         .merge(v1::routes())
         .merge(jaeger::routes())
         .merge(tempo::routes())
         .merge(metrics::routes())
         .merge(more)
-        .route_layer(axum::middleware::from_fn_with_state(isolation::Room::default(), isolation::isolate))
         .route_layer(axum::middleware::from_fn_with_state(Arc::<crowd::Crowd>::default(), crowd::share))
+        .route_layer(compression.clone())
+        .route_layer(axum::middleware::from_fn_with_state(isolation::Room::default(), isolation::isolate))
         .route_layer(axum::middleware::from_fn_with_state(sources.clone(), metrics::time_request))
-        .merge(assets::routes())
-        .layer(CompressionLayer::new().quality(CompressionLevel::Fastest))
+        .merge(assets::routes().layer(compression))
         .with_state(sources)
 }

@@ -126,7 +126,7 @@ impl Reads {
 
     pub async fn rollup(&self, query: &RollupQuery) -> Read<Part<Rollup>> {
         self.0
-            .rollup(query)
+            .rollup(&RollupQuery { is_urgent: crate::isolation::is_urgent(), ..query.clone() })
             .await
             .map(|found| self.with_services(found, [query.from_ns, query.until_ns]))
             .map(|mut found| Part { partial: found.partial.take(), found })

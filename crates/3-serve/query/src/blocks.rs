@@ -11,6 +11,7 @@ use reqpath_store::{BlockStamp, Summed, Task, settled_blocks};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::lane::priority_of;
 use crate::saved::{BLOCKS, Saved};
 use crate::warm::{is_keeper, keeper_of};
 use crate::worker::{Request, TASK_LIMIT};
@@ -48,8 +49,8 @@ impl Node {
     async fn sum_blocks_at(self: &Arc<Self>, peer: &Peer, task: &Task, blocks: &[BlockStamp]) -> Option<Summed> {
         let (task, blocks) = (Box::new(task.clone()), blocks.to_vec());
         if peer.id == self.catalog.node_id() {
-            let mut summing = JoinSet::new();
-            summing.spawn_on(owned(self.clone().sum_blocks_here(task, blocks)), &self.runtime());
+            let (mut summing, runtime) = (JoinSet::new(), self.platform.machine.query_runtime(priority_of(&task)));
+            summing.spawn_on(owned(self.clone().sum_blocks_here(task, blocks)), &runtime);
             return summing.join_next().await?.ok()?.ok();
         } else if self.blobs.health().is_silent(peer.id) {
             return None;
@@ -64,9 +65,10 @@ impl Node {
 
     pub(crate) async fn sum_blocks_here(
         self: Arc<Self>,
-        task: Box<Task>,
+        mut task: Box<Task>,
         blocks: Vec<BlockStamp>,
     ) -> Result<Summed, String> {
+        task.lower_members_max(self.members_max());
         let mut sum = Summed::default();
         for block in blocks {
             let slot = self.slot_for(&task).await;

@@ -63,6 +63,10 @@ impl Backend for Cluster {
         self.0.peers_up().len().max(1) * self.0.platform.machine.cores().div_ceil(2).min(LANES_MAX)
     }
 
+    fn members_max(&self) -> Option<usize> {
+        Some(self.0.members_max())
+    }
+
     async fn locate(&self, keys: &[Fingerprint], runs: &[RunStamp]) -> Vec<Located> {
         self.0.locate(keys, runs).await
     }

@@ -3,6 +3,7 @@
 mod blocks;
 mod budget;
 mod dispatch;
+mod lane;
 mod listing;
 mod locate;
 mod saved;
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 use reqpath_blobs::{Blobs, Peer, Registry};
 use reqpath_catalog::Catalog;
 use reqpath_platform::hedge::Budget;
-use reqpath_platform::{Platform, Service, owned};
+use reqpath_platform::{Platform, Priority, Service, owned};
 use reqpath_store::{BlockStamp, Engine, Reader};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -26,8 +27,11 @@ pub use dispatch::Cluster;
 pub use reqpath_catalog::Retention;
 
 const CACHE_BYTES: usize = 512 << 20;
-/// A node refuses more tasks than this at once.
+/// A node refuses more tasks than this at once. Look-ups and short sums are counted apart from the others.
 const TASKS_MAX: usize = 256;
+/// What a member's cell costs the node that is asked, and the part of its memory that one sum may take.
+const MEMBER_BYTES: usize = 1 << 10;
+const MEMBERS_SHARE: u64 = 16;
 
 pub type ClusterTraces = Engine<Cluster>;
 
@@ -37,6 +41,7 @@ pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut Joi
     let node = Arc::new(Node {
         reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone(), platform.disk.clone())), cache_bytes),
         task_slots: Semaphore::new(TASKS_MAX),
+        short_task_slots: Semaphore::new(TASKS_MAX),
         sum_slots: Semaphore::new(platform.machine.cores().div_ceil(2)),
         short_sum_slots: Semaphore::new((platform.machine.cores() / 2).max(1)),
         look_up_budget: Budget::default(),
@@ -50,11 +55,12 @@ pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut Joi
         catalog,
     });
     node.platform.network.serve(Service::Query, Arc::new(worker::Server(Arc::downgrade(&node))));
-    let (runtime, traces) = (node.runtime(), Arc::new(Engine::over(Cluster(node.clone()))));
+    let [usual, low] = [Priority::Usual, Priority::Low].map(|it| node.platform.machine.query_runtime(it));
+    let traces = Arc::new(Engine::over(Cluster(node.clone())));
     tasks.spawn(owned(upkeep::run(traces.clone())));
-    tasks.spawn_on(owned(warm::run(node)), &runtime);
-    tasks.spawn_on(owned(warm::follow_names(traces.clone())), &runtime);
-    tasks.spawn_on(owned(blocks::keep_digests(traces.clone())), &runtime);
+    tasks.spawn_on(owned(warm::run(node)), &usual);
+    tasks.spawn_on(owned(warm::follow_names(traces.clone())), &low);
+    tasks.spawn_on(owned(blocks::keep_digests(traces.clone())), &low);
     traces
 }
 
@@ -65,7 +71,8 @@ struct Node {
     cluster_id: u64,
     reader: Reader,
     task_slots: Semaphore,
-    /// Keeps long sums from taking the cores that ingest needs.
+    short_task_slots: Semaphore,
+    /// Each keeps its sums to half of the cores.
     sum_slots: Semaphore,
     short_sum_slots: Semaphore,
     look_up_budget: Budget,
@@ -78,6 +85,10 @@ struct Node {
 impl Node {
     fn peers_up(&self) -> Vec<Peer> {
         self.catalog.peers().into_iter().filter(|peer| peer.up).collect()
+    }
+
+    fn members_max(&self) -> usize {
+        self.platform.machine.memory().allot(usize::MAX, MEMBERS_SHARE) / MEMBER_BYTES
     }
 
     fn count(&self, counter: &'static str, more: u64) {

@@ -146,9 +146,7 @@ impl Warmer {
             if !self.is_kept_here(run) || older >= OLDER_LOCATORS_PER_TURN {
                 continue;
             }
-            let slot = node.sum_slots.acquire().await;
             let made = node.reader.make_locator(run).await;
-            drop(slot);
             older += usize::from(!self.is_urgent(run) && !matches!(made, Ok(None)));
             let is_done = match made {
                 Ok(Some(bytes)) => {
@@ -187,9 +185,7 @@ impl Warmer {
                 self.copy_digests(run.number, digester).await;
                 older += 1;
             }
-            let slot = node.sum_slots.acquire().await;
             let warmed = node.reader.warm(&Vec::from_iter(run.segments().rev())).await;
-            drop(slot);
             older += usize::from(!is_urgent && !matches!(warmed, Ok(Warmed::Needless | Warmed::Saved)));
             let counter = match warmed {
                 Ok(Warmed::Needless) => None,

@@ -1,22 +1,21 @@
 //! Runs tasks on this node, for itself or for a peer.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use reqpath_blobs::{BlobId, Blobs, Registry};
-use reqpath_platform::{Disk, Handler, owned, reading_threads, tagged};
+use reqpath_platform::{Disk, Handler, Priority, owned, tagged};
 use reqpath_records::Fingerprint;
-use reqpath_store::{BlockStamp, Effort, OUT_OF_TIME, Outcome, RunStamp, Segment, Source, Task};
+use reqpath_store::{BlockStamp, Effort, Outcome, RunStamp, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Handle, Runtime};
-use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::Node;
+use crate::lane::{Lane, priority_of};
 use crate::listing::{Listing, OUTDATED};
 use crate::saved::{BLOCKS, DIGESTS, LOCATORS};
 
@@ -55,16 +54,19 @@ pub(crate) struct Server(pub Weak<Node>);
 impl Handler for Server {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
         let node = self.0.upgrade().ok_or("the node is stopping")?;
-        let (mut answering, runtime) = (JoinSet::new(), node.runtime());
+        let (mut answering, runtime) = (JoinSet::new(), |priority| node.platform.machine.query_runtime(priority));
         match tagged::decode(&request).map_err(|cause| cause.to_string())? {
             Request::Run(task, listing) | Request::RunAtLevel5(task, listing) => {
+                let runtime = runtime(priority_of(&task));
                 answering.spawn_on(owned(node.answer(task, listing)), &runtime)
             }
             Request::Locate(keys, runs) => {
+                let runtime = runtime(Priority::Usual);
                 let answer = async move { Ok(tagged::encode_compressed(&node.locate_here(&keys, &runs).await).into()) };
                 answering.spawn_on(owned(answer), &runtime)
             }
             Request::SumBlocks(task, blocks) => {
+                let runtime = runtime(priority_of(&task));
                 let answer =
                     async move { Ok(tagged::encode_compressed(&node.sum_blocks_here(task, blocks).await?).into()) };
                 answering.spawn_on(owned(answer), &runtime)
@@ -104,7 +106,8 @@ impl Source for BlobSource {
 }
 
 impl Node {
-    async fn answer(self: Arc<Self>, task: Box<Task>, listing: Listing) -> Result<Bytes, String> {
+    async fn answer(self: Arc<Self>, mut task: Box<Task>, listing: Listing) -> Result<Bytes, String> {
+        task.lower_members_max(self.members_max());
         Ok(tagged::encode_compressed(&self.run(&task, &self.segments_of(&listing).await?).await?).into())
     }
 
@@ -119,7 +122,8 @@ impl Node {
 
     /// Reads from other nodes whatever it has no sound copy of.
     pub(crate) async fn run(self: &Arc<Self>, task: &Task, segments: &[Segment]) -> Result<Outcome, String> {
-        let Ok(_slot) = self.task_slots.try_acquire() else {
+        let is_short = matches!(task.effort(), Effort::LookUp | Effort::ShortSum);
+        let Ok(_slot) = if is_short { &self.short_task_slots } else { &self.task_slots }.try_acquire() else {
             self.count("query_tasks_refused", 1);
             return Err("too many queries are running".into());
         };
@@ -128,53 +132,21 @@ impl Node {
         let batches = task.batches(&segments);
         let lanes = (segments.len() / LANE_SEGMENTS_MIN).clamp(1, LANES_MAX);
         let share = |lane| batches.iter().skip(lane).step_by(lanes).flat_map(|batch| batch.iter().copied()).collect();
-        let mut running = JoinSet::new();
+        let (mut running, mut outcome) = (JoinSet::new(), Outcome::default());
         for lane in 0..lanes {
-            running.spawn_on(owned(self.clone().run_lane(task.clone(), share(lane), deadline)), &self.runtime());
+            Lane::new(self.clone(), task.clone(), share(lane), deadline).start(priority_of(task), &mut running);
         }
-        let mut outcome = Outcome::default();
         while let Some(lane) = running.join_next().await {
-            outcome.merge(lane.map_err(|_| FAILED)?);
+            match lane.map_err(|_| FAILED)?.finish() {
+                Ok(more) => outcome.merge(more),
+                Err(unfinished) => {
+                    self.count("query_lanes_lowered", 1);
+                    unfinished.start(Priority::Low, &mut running);
+                }
+            }
+            task.keep_within_limit(&mut outcome);
         }
         Ok(outcome)
-    }
-
-    /// Decoding takes milliseconds between reads, which would hold up ingest on the node's own async threads.
-    pub(crate) fn runtime(&self) -> Handle {
-        static THREADS: OnceLock<Runtime> = OnceLock::new();
-        if self.platform.machine.cores() == 1 {
-            return Handle::current();
-        }
-        THREADS.get_or_init(|| reading_threads("query")).handle().clone()
-    }
-
-    pub(crate) async fn slot_for(&self, task: &Task) -> Option<SemaphorePermit<'_>> {
-        match task.effort() {
-            Effort::Sum | Effort::Query => self.sum_slots.acquire().await.ok(),
-            Effort::ShortSum => self.short_sum_slots.acquire().await.ok(),
-            Effort::LookUp | Effort::Scan => None,
-        }
-    }
-
-    /// Yields between segments, so that look-ups get their turn.
-    async fn run_lane(self: Arc<Self>, task: Task, segments: Vec<Segment>, deadline: Instant) -> Outcome {
-        let mut outcome = Outcome::default();
-        for batch in task.batches(&segments) {
-            if task.is_settled(&batch[0], &mut outcome) {
-                continue;
-            }
-            let run = async {
-                let _slot = self.slot_for(&task).await;
-                task.run(&self.reader, batch, &mut outcome).await;
-            };
-            let in_time = async { Instant::now() < deadline && timeout_at(deadline, run).await.is_ok() };
-            if !in_time.await {
-                batch.iter().for_each(|segment| outcome.add_unread(segment, OUT_OF_TIME));
-            } else if task.effort() != Effort::LookUp {
-                tokio::task::yield_now().await;
-            }
-        }
-        outcome
     }
 }
 

@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::Disk;
 pub use local::{
-    LocalDisk, LocalMachine, PeerTls, Place, Places, TRAFFIC, TcpNetwork, is_dialled_by_node, is_reading_thread,
-    listen, note_path, reading_threads,
+    LocalDisk, LocalMachine, PeerTls, Place, Places, TRAFFIC, TcpNetwork, is_dialled_by_node, listen, note_path,
+    reading_priority, reading_threads,
 };
 pub use memory::{Memory, Pressure, PressureGauge};
 pub use network::{Class, Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
@@ -53,6 +53,14 @@ pub struct Uptime {
     /// Differs at each boot.
     pub boot: u128,
     pub ns: i64,
+}
+
+/// Of work that answers readers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    Usual,
+    /// It gives way to ingest, and to all other reading.
+    Low,
 }
 
 pub trait Machine: Send + Sync + 'static {
@@ -103,6 +111,11 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Where small tasks with short deadlines run, so that they never queue behind bulk work.
     fn urgent_runtime(&self) -> tokio::runtime::Handle {
+        tokio::runtime::Handle::current()
+    }
+
+    /// Where queries' tasks run. They decode for milliseconds between reads, which would hold up the node's async threads.
+    fn query_runtime(&self, _priority: Priority) -> tokio::runtime::Handle {
         tokio::runtime::Handle::current()
     }
 }

@@ -88,7 +88,7 @@ impl Backend for Nodes {
             shares.entry(number % NODES).or_default().extend(batch);
         }
         // A TraceQL query keeps every node's lanes busy, so only one node's share of it is run.
-        shares.retain(|&node, _| node == 0 || task.effort() != Effort::Query);
+        shares.retain(|&node, _| node == 0 || !matches!(task.effort(), Effort::Query | Effort::Metric));
         for (node, share) in shares {
             let (share, mut lanes) = (task.sift(&self.reader(node), &share), Vec::new());
             for lane in 0..LANES {

@@ -3,6 +3,7 @@
 mod blocks;
 mod budget;
 mod copies;
+mod isolation;
 mod locators;
 mod restore;
 mod rig;

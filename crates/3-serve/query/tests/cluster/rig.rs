@@ -8,7 +8,7 @@ use reqpath_blobs::{Blobs, BlobsConfig};
 use reqpath_catalog::{Catalog, Command, Controller, HEARTBEAT_INTERVAL, Heartbeat, Join, LEVEL, Profile, Seal};
 use reqpath_consensus::{Config, Replica};
 use reqpath_platform::simulation::{Host, World};
-use reqpath_platform::{Platform, spawn};
+use reqpath_platform::{Machine, Platform, spawn};
 use reqpath_query::{ClusterTraces, Retention};
 use reqpath_records::*;
 use reqpath_store::{EncodedSegment, SegmentSummary, encode};
@@ -26,6 +26,8 @@ pub struct Node {
     _tasks: JoinSet<()>,
 }
 
+type AroundMachine = dyn Fn(Arc<dyn Machine>) -> Arc<dyn Machine> + Send + Sync;
+
 pub struct Cluster {
     pub world: World,
     pub hosts: Vec<Arc<Host>>,
@@ -35,6 +37,8 @@ pub struct Cluster {
     batches: u64,
     /// Added to each segment, so that it counts as large.
     pub padding_bytes: usize,
+    /// Stands between each node that boots from now on and its machine.
+    pub around_machine: Option<Box<AroundMachine>>,
 }
 
 fn address(index: usize) -> String {
@@ -92,14 +96,26 @@ impl Cluster {
     pub async fn start_on(world: World, retention: Retention, shape: Shape) -> Self {
         let volumes = (0..NODES).map(|_| Arc::new(Mutex::new(shape))).collect();
         let hosts = (0..NODES).map(|index| world.host(&address(index))).collect();
-        let mut cluster = Cluster { world, hosts, nodes: Vec::new(), volumes, retention, batches: 0, padding_bytes: 0 };
+        let mut cluster = Cluster {
+            world,
+            hosts,
+            nodes: Vec::new(),
+            volumes,
+            retention,
+            batches: 0,
+            padding_bytes: 0,
+            around_machine: None,
+        };
         cluster.nodes = futures::future::join_all((0..NODES).map(|index| cluster.boot(index))).await;
         sleep(Duration::from_secs(1)).await;
         cluster
     }
 
     pub async fn boot(&self, index: usize) -> Arc<Node> {
-        let (process, platform) = self.hosts[index].boot();
+        let (process, mut platform) = self.hosts[index].boot();
+        if let Some(around) = &self.around_machine {
+            platform.machine = around(platform.machine);
+        }
         process
             .spawn(start_node(platform, address(index), self.retention.clone(), self.volumes[index].clone()))
             .await
@@ -153,7 +169,7 @@ fn padded(EncodedSegment { bytes, summary }: EncodedSegment, padding_bytes: usiz
 }
 
 /// A request and its call. One in eight fails.
-fn one_call(random: u64, assembler: u16, now_ns: i64) -> Trace {
+pub fn one_call(random: u64, assembler: u16, now_ns: i64) -> Trace {
     let (failed, at) = (random.is_multiple_of(8), Endpoint::new([10, 0, 0, 1].into(), 80));
     let placed = |kind, parent: Option<u32>| {
         let (start_ns, end_ns) = (now_ns - (random >> 40) as i64, Some(now_ns));

@@ -50,6 +50,9 @@ pub struct RollupQuery {
     /// Much the same is asked every few seconds. Without entries, it is then answered from running sums.
     #[serde(skip)]
     pub is_repeated: bool,
+    /// It is for a view of the last few minutes, which must not wait for heavy questions.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_urgent: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +98,8 @@ pub struct Rollup {
     /// With versions: each service with a step, and a value that its label `team` had in it. Sorted.
     pub teams: Vec<(Name, usize, Name)>,
     pub passages: Vec<Passage>,
+    /// If `members` would be longer than a node's memory allows, that limit. The roll-up is then empty, and partial.
+    pub passed_members_max: Option<usize>,
     pub partial: Option<Partial>,
 }
 

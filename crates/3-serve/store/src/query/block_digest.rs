@@ -40,7 +40,7 @@ impl Task {
     /// Adds the block, unless its digest is missing, damaged or of another state.
     pub async fn sum_block(&self, reader: &Reader, stamp: BlockStamp, sum: &mut Summed) -> Result<(), String> {
         let (Work::Rollup(window), mut digests) = (&self.0, Vec::new()) else { return Ok(()) };
-        for &detail in window.details() {
+        for &detail in window.details().iter().filter(|_| !sum.outcome.is_too_large) {
             let by_entry = window.needs_entries() || (detail == Detail::Requests && !window.query.without_entries);
             let section = SECTIONS.iter().rposition(|it| it.0 == detail && (it.1 || !by_entry));
             let Some(digest) = reader.block_section(stamp, section.expect("each detail has one")).await else {
@@ -50,7 +50,9 @@ impl Task {
         }
         sum.blocks.push(stamp.number);
         let add = |digest: &Arc<Digest>| add_digest(digest, &Scope::Window(window), &mut sum.outcome.sum.cells);
-        digests.iter().try_for_each(add).map_err(|cause| cause.to_string())
+        digests.iter().try_for_each(add).map_err(|cause| cause.to_string())?;
+        self.keep_within_limit(&mut sum.outcome);
+        Ok(())
     }
 }
 

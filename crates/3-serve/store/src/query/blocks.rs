@@ -167,7 +167,7 @@ impl Tree {
 impl<B: Backend> Engine<B> {
     pub(super) async fn sum_tree(&self, tree: &Tree, window: &Window) -> Outcome {
         let (mut open, mut outcome) = (blocks_of(&tree.runs, TIERS), Outcome::default());
-        while !open.is_empty() {
+        while !open.is_empty() && !outcome.is_too_large {
             let missing = self.sum_once(tree, open, window, &mut outcome).await;
             open = missing.into_iter().flat_map(Block::parts).collect();
         }

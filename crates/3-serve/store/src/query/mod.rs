@@ -88,6 +88,11 @@ pub trait Backend: Send + Sync + 'static {
         2
     }
 
+    /// How many cells of members one sum may have.
+    fn members_max(&self) -> Option<usize> {
+        None
+    }
+
     /// Calls [`Reader::locate`] for each run, where its locator is kept.
     async fn locate(&self, _keys: &[Fingerprint], runs: &[RunStamp]) -> Vec<Located> {
         vec![None; runs.len()]
@@ -120,7 +125,7 @@ impl<B: Backend> Engine<B> {
     /// Reads all that the task wants of these runs, newest first.
     async fn run_in_rounds(&self, task: &Task, mut runs: Vec<Run>) -> Outcome {
         let mut outcome = Outcome::default();
-        while !runs.is_empty() && outcome.unread.len() < UNREAD_MAX {
+        while !runs.is_empty() && outcome.unread.len() < UNREAD_MAX && !outcome.is_too_large {
             let mut round = Vec::new();
             task.unpack(&mut runs, &mut round, ROUND_SEGMENTS_MAX);
             outcome.merge(self.backend.run(task, round).await);
@@ -339,7 +344,8 @@ impl<B: Backend> Traces for Engine<B> {
     }
 
     async fn rollup(&self, query: &RollupQuery) -> Result<Rollup, QueryError> {
-        let window = Window::new(query)?;
+        let members_max = self.backend.members_max().filter(|_| query.about == About::Members);
+        let window = Window { members_max, ..Window::new(query)? };
         if let Some(rollup) = self.running_sum(&window).await? {
             return Ok(rollup);
         }
@@ -357,6 +363,9 @@ impl<B: Backend> Traces for Engine<B> {
             Ok((self.run_in_rounds(&task, runs).await, shortfall))
         };
         let (outcome, shortfall) = self.insist(attempt).await?;
+        if outcome.is_too_large {
+            return Ok(window.empty_answer());
+        }
         window.answer(&outcome.sum, outcome.partial().or(shortfall))
     }
 

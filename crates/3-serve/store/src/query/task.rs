@@ -80,8 +80,10 @@ pub enum Effort {
     Sum,
     /// The same for a few minutes, such as the present, which must not wait for the sums of days.
     ShortSum,
-    /// A TraceQL query, which may do so too.
+    /// A TraceQL search. It is as quick as a scan if an index serves it.
     Query,
+    /// A TraceQL metric, which is as heavy as a sum.
+    Metric,
 }
 
 /// What a task found in some segments.
@@ -97,6 +99,9 @@ pub struct Outcome {
     pub(super) passed: u64,
     #[serde(rename = "cells")]
     pub(crate) sum: Summands,
+    /// The sum had more members than its window allows, and was dropped.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_too_large: bool,
     #[serde(default)]
     pub(super) ties: Vec<Ties>,
     #[serde(default, skip_serializing_if = "Tallies::is_empty")]
@@ -142,6 +147,7 @@ impl Outcome {
         self.summaries.extend(other.summaries);
         self.passed += other.passed;
         self.sum.merge(other.sum);
+        self.is_too_large |= other.is_too_large;
         self.ties.extend(other.ties);
         self.tallies.merge(other.tallies);
         (self.opening_ns, self.reading_ns) = (self.opening_ns + other.opening_ns, self.reading_ns + other.reading_ns);
@@ -200,8 +206,24 @@ impl Task {
             Work::LookUp(ids) if ids.len() == 1 => Effort::LookUp,
             Work::Rollup(window) if window.is_short() => Effort::ShortSum,
             Work::Rollup(_) | Work::Operations(_) => Effort::Sum,
-            Work::Measure(_) | Work::Search { filter: Filter { query: Some(_), .. }, .. } => Effort::Query,
+            Work::Measure(_) => Effort::Metric,
+            Work::Search { filter: Filter { query: Some(_), .. }, .. } => Effort::Query,
             _ => Effort::Scan,
+        }
+    }
+
+    /// For a node with less memory than the one that asks. One of the earlier release sets no limit, and knows of none.
+    pub fn lower_members_max(&mut self, members_max: usize) {
+        if let Work::Rollup(window) = &mut self.0 {
+            window.members_max = window.members_max.map(|asked| asked.min(members_max));
+        }
+    }
+
+    /// Drops a sum that has grown past its limit.
+    pub fn keep_within_limit(&self, outcome: &mut Outcome) {
+        if matches!(&self.0, Work::Rollup(window) if outcome.is_too_large || outcome.sum.cells.is_too_large_for(window))
+        {
+            (outcome.sum, outcome.is_too_large) = (Summands::default(), true);
         }
     }
 
@@ -285,8 +307,8 @@ impl Task {
 
     /// Adds what a batch holds to the outcome, or notes there what could not be read.
     pub async fn run(&self, reader: &Reader, batch: &[Segment], outcome: &mut Outcome) {
-        if batch.len() > 1 && self.sum(reader, batch, outcome).await.is_ok() {
-            return;
+        if outcome.is_too_large || batch.len() > 1 && self.sum(reader, batch, outcome).await.is_ok() {
+            return self.keep_within_limit(outcome);
         }
         for segment in batch {
             if self.concerns(&segment.summary.coverage)
@@ -295,6 +317,7 @@ impl Task {
             {
                 outcome.add_unread(segment, format_args!("blob {}: {cause}", segment.blob));
             }
+            self.keep_within_limit(outcome);
         }
     }
 
@@ -316,7 +339,8 @@ impl Task {
             Work::Keyed(query) => query.is_settled(&segment.summary.coverage, outcome),
             Work::Export { .. } => self.spans_left(outcome) == 0,
             Work::Measure(_) => outcome.tallies.has_overflowed(),
-            Work::Rollup(_) | Work::Operations(_) | Work::Sample { .. } | Work::Ties(_) => false,
+            Work::Rollup(_) => outcome.is_too_large,
+            Work::Operations(_) | Work::Sample { .. } | Work::Ties(_) => false,
         }
     }
 

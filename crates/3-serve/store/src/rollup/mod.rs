@@ -206,6 +206,10 @@ impl Scope<'_> {
 
 impl Cells {
     pub fn merge(&mut self, other: Cells) {
+        // The larger is kept, so that a sum that stopped at its limit is still past it.
+        if self.known_members.len() < other.known_members.len() {
+            self.known_members = other.known_members;
+        }
         for (group, mut more) in other.groups {
             let facts = self.groups.entry(group).or_default();
             if facts.len() < more.len() {
@@ -213,6 +217,12 @@ impl Cells {
             }
             more.iter().for_each(|(&fact, tally)| facts.entry(fact).or_default().merge(tally));
         }
+    }
+
+    /// A member that was only passed over takes about a quarter of a cell's memory.
+    pub fn is_too_large_for(&self, window: &Window) -> bool {
+        let cells = || self.groups.values().map(FxHashMap::len).sum::<usize>();
+        window.members_max.is_some_and(|members_max| cells().max(self.known_members.len() / 4) > members_max)
     }
 
     pub fn shifted(&self, by_s: i64) -> Cells {
@@ -244,6 +254,11 @@ trait Sink {
     fn group(&mut self, group: Group, cells: usize) -> impl FnMut(&Fact, &Tally);
 
     fn known_members(&mut self) -> &mut KnownMembers;
+
+    /// Whether it will be given up, so that no more need be added.
+    fn is_too_large(&self) -> bool {
+        false
+    }
 }
 
 impl Sink for Cells {

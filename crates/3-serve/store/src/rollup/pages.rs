@@ -62,6 +62,10 @@ pub(super) struct KnownMembers {
 }
 
 impl KnownMembers {
+    pub fn len(&self) -> usize {
+        self.by_hash.len()
+    }
+
     fn get(&mut self, texts @ [service, name, labels, host]: [&str; 4]) -> Member {
         self.text.clear();
         for text in texts {
@@ -103,7 +107,11 @@ impl Cells {
         encode_pages(groups.collect(), &known.list, |cell| cell.0, |cell, packer| put_tally(packer, cell.1))
     }
 
+    /// It adds nothing to a sum that is past its window's limit, and so will be given up.
     pub fn add_page(&mut self, page: &[u8], scope: &Scope) -> Result<(), Corrupt> {
+        if matches!(scope, Scope::Window(window) if self.is_too_large_for(window)) {
+            return Ok(());
+        }
         pour_page(page, scope, self)
     }
 }

@@ -27,7 +27,8 @@ impl Summands {
 
     pub(super) fn pour(&self, sink: &mut impl Sink) -> Result<(), Corrupt> {
         self.cells.pour(&Scope::Everything, sink);
-        self.pages.iter().try_for_each(|page| pour_page(page, &Scope::Everything, sink))
+        let pour = |page: &Bytes| if sink.is_too_large() { Ok(()) } else { pour_page(page, &Scope::Everything, sink) };
+        self.pages.iter().try_for_each(pour)
     }
 }
 

@@ -29,6 +29,7 @@ pub(super) struct Sums {
     gaps: BTreeMap<Reason, u64>,
     key_checks: BTreeMap<NonZeroU32, u64>,
     members: FxHashMap<Member, Vec<MemberStep>>,
+    pub member_steps: usize,
     versions: BTreeMap<(Name, Name, usize), u64>,
     processes: BTreeSet<(Member, i64)>,
     teams: BTreeSet<(Name, usize, Name)>,
@@ -104,6 +105,7 @@ impl Sums {
                 let place = cells.partition_point(|it| it.step < step);
                 if cells.get(place).is_none_or(|it| it.step != step) {
                     cells.insert(place, MemberStep { member, step, requests: Requests::default() });
+                    self.member_steps += 1;
                 }
                 cells[place].requests.add_tally(group.origin, tally);
             }
@@ -190,6 +192,7 @@ impl Sums {
             teams: Vec::from_iter(self.teams),
             passages: by_key(self.passages).into_iter().map(passage).collect(),
             versions: self.versions.into_iter().map(version).collect(),
+            passed_members_max: None,
             partial,
         }
     }

@@ -11,6 +11,8 @@ use crate::*;
 
 /// It takes in the watch's longest look, with its baseline.
 const SHORT_NS_MAX: i64 = 450 * SECOND_NS;
+/// The same for a reader's view of five minutes.
+const URGENT_NS_MAX: i64 = 1_200 * SECOND_NS;
 
 /// A query with its steps laid on the grain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +36,9 @@ pub(crate) struct Window {
     /// Its segments will not be asked for again, so digests of them would not pay.
     #[serde(default)]
     pub reads_once: bool,
+    /// A sum with more cells of members is given up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub members_max: Option<usize>,
 }
 
 impl Window {
@@ -68,6 +73,7 @@ impl Window {
             digested: None,
             knows_statuses: true,
             reads_once: false,
+            members_max: None,
         })
     }
 
@@ -84,6 +90,7 @@ impl Window {
             digested: Some(detail),
             knows_statuses: true,
             reads_once: false,
+            members_max: None,
         }
     }
 
@@ -95,7 +102,8 @@ impl Window {
     }
 
     pub fn is_short(&self) -> bool {
-        (self.reads_once || self.query.until_ns - self.query.from_ns <= SHORT_NS_MAX) && !self.is_recounted()
+        let length_ns_max = if self.query.is_urgent { URGENT_NS_MAX } else { SHORT_NS_MAX };
+        (self.reads_once || self.query.until_ns - self.query.from_ns <= length_ns_max) && !self.is_recounted()
     }
 
     /// Whether sums of all entries together can answer it.
@@ -170,7 +178,14 @@ impl Window {
     pub fn answer(&self, summands: &Summands, partial: Option<Partial>) -> Result<Rollup, QueryError> {
         let mut answer = self.begin_answer();
         summands.pour(&mut answer)?;
-        Ok(answer.finish(partial))
+        Ok(if answer.is_too_large() { self.empty_answer() } else { answer.finish(partial) })
+    }
+
+    /// For a sum that had too many members.
+    pub fn empty_answer(&self) -> Rollup {
+        let cause = "this period has too many instances for a node's memory; try a shorter one, or one service".into();
+        let empty = self.begin_answer().finish(Some(Partial { segments_unread: 0, cause }));
+        Rollup { passed_members_max: self.members_max, ..empty }
     }
 
     pub(super) fn begin_answer(&self) -> Answer<'_> {
@@ -191,6 +206,10 @@ impl Answer<'_> {
 }
 
 impl Sink for Answer<'_> {
+    fn is_too_large(&self) -> bool {
+        self.window.members_max.is_some_and(|members_max| self.sums.member_steps > members_max)
+    }
+
     fn known_members(&mut self) -> &mut KnownMembers {
         &mut self.known_members
     }

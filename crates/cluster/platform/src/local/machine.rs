@@ -5,7 +5,8 @@ use procfs::{CurrentSI, KernelStats};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Machine, Memory, ProcessorTime, Uptime};
+use super::reading_threads;
+use crate::{Machine, Memory, Priority, ProcessorTime, Uptime};
 
 /// A thread that mostly sleeps gets a core as soon as it wakes, however busy the other threads are.
 static URGENT: LazyLock<Runtime> = LazyLock::new(|| {
@@ -19,7 +20,13 @@ static CORES: LazyLock<usize> = LazyLock::new(|| {
 });
 
 static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute", || ()));
-static BULK: LazyLock<Runtime> = LazyLock::new(|| pool("bulk", lower_thread_priority));
+static BULK: LazyLock<Runtime> = LazyLock::new(|| pool("bulk", || lower_thread_priority(5)));
+static QUERIES: LazyLock<[Runtime; 2]> = LazyLock::new(|| {
+    [
+        reading_threads("query", Priority::Usual, *CORES),
+        reading_threads("heavy-query", Priority::Low, CORES.div_ceil(2)),
+    ]
+});
 
 /// Only its blocking threads are used. A job wakes one of them, whereas rayon's spin and wake each other.
 fn pool(name: &str, on_start: fn()) -> Runtime {
@@ -34,11 +41,11 @@ static BOOT: LazyLock<Option<u128>> = LazyLock::new(|| {
 });
 
 /// Only on Linux does each thread have a nice value of its own.
-fn lower_thread_priority() {
+pub(super) fn lower_thread_priority(niceness: i32) {
     if cfg!(target_os = "linux")
-        && let Err(cause) = rustix::process::nice(5)
+        && let Err(cause) = rustix::process::nice(niceness)
     {
-        tracing::debug!(%cause, "bulk work keeps the usual priority");
+        tracing::debug!(%cause, "a thread keeps the usual priority");
     }
 }
 
@@ -108,5 +115,9 @@ impl Machine for LocalMachine {
 
     fn urgent_runtime(&self) -> Handle {
         URGENT.handle().clone()
+    }
+
+    fn query_runtime(&self, priority: Priority) -> Handle {
+        QUERIES[usize::from(priority == Priority::Low)].handle().clone()
     }
 }

@@ -23,7 +23,7 @@ pub use machine::LocalMachine;
 pub use notes::note_path;
 pub use notices::is_dialled_by_node;
 pub use places::{Place, Places};
-pub use reading::{is_reading_thread, reading_threads};
+pub use reading::{reading_priority, reading_threads};
 pub use tcp::{TcpNetwork, listen};
 pub use tls::PeerTls;
 pub use traffic::TRAFFIC;
