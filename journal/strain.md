@@ -33,6 +33,24 @@ A victim's control group is often deleted with it, so `memory.events` is no use.
 A review by another model found two more faults. An agent in a container read each workload's own `/sys/fs/cgroup`, where that could have put a pipe and stopped the capture; it now goes without.
 And a process that had exited up to 15 s before somebody else's kill passed for its victim.
 
+## An hour of calm
+
+nginx and three Python processes served 52,787 requests, with an agent each. The verdicts of the last minute and the last five were asked every 20 s: all 360 were calm, with no cause, and no incident opened.
+The machine was not calm. Its load went from 8 to 279, and some task waited for a processor 79% of the time, at the median. The services had a higher priority than most of that: the last in the chain waited for 1 to 38% of its running time, and a minute's mean stayed at 12 to 14 ms.
+Under 1% of their requests were marked `io_pressure`, which was the machine's, as they had no group of their own.
+
+## What it costs
+
+Samples of a release agent's CPU for 60 s, by whether `StrainMeter` was on the stack. Each instance was an nginx with five requests a second. The machine's load was 137.
+
+| Share of a core | 5 instances | 200 instances |
+| --- | --- | --- |
+| Strains | 0.19% | 1.0% |
+| Of that, whether each instance still lives | 0.025% | 0.63% |
+| Check-ins | 0.013% | 0.013% |
+
+The aim was 0.2% in all. I had taken the cost not to grow with the host, but every instance's life is checked at each report.
+
 ## Agents in containers
 
 In a cgroup namespace, another pod's group is named `/../../pod/app`, and the container's own `/sys/fs/cgroup` does not reach it.

@@ -1,6 +1,6 @@
 //! Marks spans with what the kernel says holds their instance back: a quota, a queue for the CPU, memory or disks.
 //!
-//! The counters are read for a few instances at each report, so the cost does not grow with the host.
+//! The counters are read for a few instances at each report, so their cost does not grow with the host.
 
 use std::path::PathBuf;
 use std::sync::LazyLock;
