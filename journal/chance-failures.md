@@ -13,6 +13,7 @@ The machine had a load average of 80 to 240 on 32 cores throughout, far above CI
 | `browser`, incidents | **The product.** One to three last failures in a new step cost an incident its all-clear | 1 of 2 runs, then 1 of 31 phases | In the product. Then 40 of 40, of which 31 were near that phase |
 | `browser`, health | Its node listened for peers on a port of the live shop's, which another file runs beside it | An earlier run's log | One table of ports |
 | `browser`, two pages | A page that took 1.5 s to load rests 30 s, which is as long as a test waits. A leap of a running clock may do the same | Inferred from two timeouts and the code | One test holds the page's clock. The other opens its page once the agent is late |
+| `browser`, demo | It clicked a link while a filter replaced the page | 1 of 12 runs; the cause is inferred | It waits for the filtered page |
 | `secured::` | A second after the load, its stopped agents rightly turn "never seen" into "not found, but nothing was captured" | Searches every half second after the same load | It asks about the time in which they ran, and that no later answer speaks of a key |
 | Tests of credentials | A stall of 1.5 s ends a handshake, and one of 2 s a connection whose buffer is full | See below | The clock is held |
 | `hand-offs`, Apache's client | A deadlock in the test's service | See below | The pool has no limit |

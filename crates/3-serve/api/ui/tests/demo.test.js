@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { open, see, selectedCall } from "./support/browser.js";
+import { arrive, open, see, selectedCall } from "./support/browser.js";
 import { run, scratch, serve } from "./support/reqpath.js";
 
 const NAMED_WITHIN_MS = 60_000;
@@ -60,6 +60,8 @@ test("within a minute the demo's first page names the service that the incident 
   assert.match(await page.getByRole("row", { name: "Unaccounted for" }).innerText(), /\s0$/);
   await page.getByLabel("Host, service or instance").fill("checkout");
   await page.keyboard.press("Enter");
+  // The unfiltered page has this link too, and a click on it is lost if the page is replaced meanwhile.
+  await arrive(page, /find=checkout/);
   await page.getByRole("link", { name: "checkout-1" }).click();
   await see(page, "its learned call plan");
   await see(page, "POST /charges");
