@@ -72,6 +72,8 @@ Their recordings gave the same counts on a build with all the fixes above, and t
 | All its traces; after the first 15 s | 98.6%; 100% | 98.6%; 100% |
 | The shop's traces; in the last 20 s | 99.8%; 100% | 99.3%; 100% |
 
+In [ten more runs of each](unproven-spans.md#the-shops-complete-traces) the shop had 99.5 and 99.4%.
+
 ## A test for each id
 
 Each was found in the tree and held against its entry, by reading. No fix was taken out again to see its test fail.

@@ -61,6 +61,57 @@ HTTP, SMTP, MySQL, PostgreSQL and TDS are exempt if their opening was seen.
 
 The floor of the first fell from 60 to 35%. An unproven span keeps its trace complete, so the price is only in verdicts, which are hedged.
 
+## What a proof could win back
+
+Of the 19 points, about 8 were answers of several packets, and 11 short requests that came soon after an answer.
+
+| Option | Result |
+| --- | --- |
+| An answer is whole if all its packets but the last are full | Not built. An answer can end on a packet's end, and by estimate the generator would find a push behind one in 10,000 to 20,000 seeds |
+| Learn where each server's messages state their length | Not built. It would prove a header and a body in two writes, but it is a guess at a protocol, and takes turns to learn |
+| Doubt only requests within 2 ms of an answer | Not built. It fits the generator's 0.2 ms, and proves nothing |
+| **A full packet without PSH is followed by more of its write** (`writes.rs`) | Taken. The sender's kernel says so. TLS records in one packet count alike, and a write that waits for its window no longer passes for a sign of pushes |
+
+The tests' packets had never had PSH. They now have it on each write's last packet, as Linux's do.
+
+| Proven calls, of 61 exchanges with a server never seen before | Before | After |
+| --- | --- | --- |
+| Plain turns; after: seeds 8005000..8020000 | 80.9% | 89.1% |
+| All habits; after: seeds 8000000..8020000, with no false span and no silent call in 863,591 | 38.6% | 43.7% |
+
+Linux clears PSH when it adds a write to bytes that have yet to leave. So a push that is queued behind an unsent answer counts as that answer's rest, as it always has within one packet.
+
+**The other 11% stay in doubt,** since these two conversations leave the same packets:
+
+| At | Packet | A client that makes two calls | A client that closes a cursor, of a server that pushes |
+| --- | --- | --- | --- |
+| 0 ms | Client, 400 bytes | A request | A request |
+| 4.0 ms | Server, 900 bytes | Its answer | Its answer |
+| 4.2 ms | Client, 64 bytes | The next request | A message that awaits no answer |
+| 9.0 ms | Server, 300 bytes | Its answer | A push |
+
+A span from 4.2 to 9.0 ms is true in the first and false in the second, and must leave the host before later turns can tell. So "nothing is unproven on a new connection" cannot hold for an unread protocol beside "no false span is proven".
+
+Among 48,000 plain conversations, three had a doubt of another kind. In two, requests of like sizes followed answers closely, several in a row, as acknowledgements do. In one, a request's second packet seems to have matched another protocol by chance, which left a mark.
+
+## The shop's complete traces
+
+One run each had given 99.8% for `0bafb08d` and 99.3% for `297947ff`. I expected a new mark to be the cause, and found none. `healthy` then ran ten times on each build in turn, with probes and seeds 4401 to 4410, on a machine with a load of three to eight for each core.
+
+| | `0bafb08d` | `0bbdc486` |
+| --- | --- | --- |
+| Complete, of about 3,000 traces a run | 99.48% (99.36 to 99.65) | 99.37% (98.93 to 99.65) |
+| Incomplete in all runs | 162 | 195 |
+| Of those, the balancer's first health checks | 41 | 44 |
+| Logins of workers that start after their agent | 33 | 38 |
+| Other calls that say `parent_not_found` | 45 | 66 |
+| First calls of HTTP/2 in TLS or of HTTPS, which say `caller_missing` | 30 | 30 |
+| Requests with no end, mostly as the agents were stopped | 13 | 17 |
+| Between the first 5 s and the last one | 6 | 3 |
+
+So the share measures a run's first seconds, and one run's spread is as large as the fall was. The means differ by 0.11 points, with a standard error of 0.06.
+If any of that is real, it is in the matcher's first requests, before probes are attached: `checkout` lost 13 calls in four runs, and none with `0bafb08d`. That was not traced further.
+
 ## One-way messages (K914)
 
 `crates/cli/tests/one_way.rs` draws a service that sends them on an old unread connection, and goes from its packets to its traces. A first draft without TLS found requests that were sure without their call in 14 of 100 services, up to 110 of 119 in one. I had expected one cause.
