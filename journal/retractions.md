@@ -52,3 +52,4 @@ The check's live script had 0 of 67 and 0 of 64 complete.
 
 An agent that misses a call without noticing vouches that it made none, so that call proves its connection. Until a later call of that host is reported, the cluster has the input of a connection to a host with no agent.
 The generator excuses those calls. It also excuses an agent that ends with no join at all, which is WB8.
+And where an agent misses calls, it excuses all of a scene whose only joins meet a change of view, since the workers can then forget one side before the other comes.

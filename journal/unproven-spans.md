@@ -70,18 +70,19 @@ Of the 19 points, about 8 were answers of several packets, and 11 short requests
 | An answer is whole if all its packets but the last are full | Not built. An answer can end on a packet's end, and by estimate the generator would find a push behind one in 10,000 to 20,000 seeds |
 | Learn where each server's messages state their length | Not built. It would prove a header and a body in two writes, but it is a guess at a protocol, and takes turns to learn |
 | Doubt only requests within 2 ms of an answer | Not built. It fits the generator's 0.2 ms, and proves nothing |
-| **A full packet without PSH is followed by more of its write** (`writes.rs`) | Taken. The sender's kernel says so. TLS records in one packet count alike, and a write that waits for its window no longer passes for a sign of pushes |
+| A full packet without PSH is followed by more of its write | Built (`0dde459f`), and taken back. TLS records in one packet count alike, and a write that waits for its window no longer passes for a sign of pushes |
 
-The tests' packets had never had PSH. They now have it on each write's last packet, as Linux's do.
+For that the tests' packets got PSH on each write's last packet.
 
-| Proven calls, of 61 exchanges with a server never seen before | Before | After |
+| Proven calls, of 61 exchanges with a server never seen before | Without it | With it |
 | --- | --- | --- |
-| Plain turns; after: seeds 8005000..8020000 | 80.9% | 89.1% |
-| All habits; after: seeds 8000000..8020000, with no false span and no silent call in 863,591 | 38.6% | 43.7% |
+| Plain turns; with it: seeds 8005000..8020000 | 80.9% | 89.1% |
+| All habits; with it: seeds 8000000..8020000, with no false span and no silent call in 863,591 | 38.6% | 43.7% |
 
-Linux clears PSH when it adds a write to bytes that have yet to leave. So a push that is queued behind an unsent answer counts as that answer's rest, as it always has within one packet.
+**It is no proof.** Linux clears PSH when it adds a write to bytes that have yet to leave. A second reader gave the case: an answer of 20 kB waits for its window, and a push of 30 kB is written 1 ms later.
+The span then ends a round trip late, with a proven end. The generator never merges writes, so it could not see that. Eight points of doubt are cheaper than a wrong claim.
 
-**The other 11% stay in doubt,** since these two conversations leave the same packets:
+**The other 11% can never be proven,** since these two conversations leave the same packets:
 
 | At | Packet | A client that makes two calls | A client that closes a cursor, of a server that pushes |
 | --- | --- | --- | --- |

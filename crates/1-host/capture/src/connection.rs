@@ -458,9 +458,8 @@ impl Connection {
             if has_data {
                 let (ack, time_ns) = (segment.ack.unwrap_or(0), segment.time_ns);
                 let crossed = self.directions[to].is_beyond(ack);
-                let (bytes, missing, lacks_push) = (segment.payload, segment.missing, segment.lacks_push);
-                let chunk =
-                    Chunk { bytes, missing, seen: true, is_copy: false, seq, ack, crossed, lacks_push, time_ns };
+                let (bytes, missing) = (segment.payload, segment.missing);
+                let chunk = Chunk { bytes, missing, seen: true, is_copy: false, seq, ack, crossed, time_ns };
                 self.directions[from]
                     .push(chunk, &mut deliverer(&mut self.conversation, sender, &mut self.read_ns, harvest));
             }

@@ -46,8 +46,6 @@ pub(crate) struct Segment<'a> {
     pub syn: bool,
     pub fin: bool,
     pub reset: bool,
-    /// It was on an interface, without the flag PSH.
-    pub lacks_push: bool,
     /// It is no real reset, but stands for an ICMP error about a SYN.
     pub icmp_error: Option<Breakdown>,
     pub payload: &'a [u8],
@@ -70,7 +68,6 @@ impl Segment<'_> {
             syn: false,
             fin: false,
             reset: false,
-            lacks_push: false,
             icmp_error: None,
             payload: &[],
             missing: 0,
@@ -144,7 +141,6 @@ impl<'a> Packet<'a> {
             syn: tcp.syn(),
             fin: tcp.fin(),
             reset: tcp.rst(),
-            lacks_push: !tcp.psh(),
             icmp_error: None,
             payload: tcp.payload(),
             missing: missing.min(1 << 24),

@@ -9,7 +9,6 @@ use crate::names::UNKNOWN;
 use crate::probation::Probation;
 use crate::routes::{Caller, Ticket, Visit};
 use crate::values::Scanner;
-use crate::writes::Writes;
 use crate::{Call, Findings, Position, Role};
 
 /// Deep enough for a bulk pipeline. A connection that passes it is no longer read.
@@ -52,8 +51,6 @@ pub(crate) struct Calls<'a> {
     /// The connection opened in a protocol whose server only answers, and has gone on in TLS or compressed.
     pub is_client_led: bool,
     pub crossed: bool,
-    /// The server's, up to this chunk.
-    pub writes: Writes,
     /// The connection was joined midway, and the end that sends requests seemed to be the listening one.
     pub reversed: bool,
     /// The server speaks or closes after its client has left. A call that this begins is none of the client's.

@@ -25,7 +25,6 @@ mod sql;
 mod turns;
 mod values;
 mod web;
-mod writes;
 
 pub use crate::plain_turns::PLAIN_TURNS_MIN;
 pub use call::Call;
@@ -80,8 +79,6 @@ pub struct Chunk<'a> {
     pub ack: u32,
     /// It was sent before its sender had received all that the other end had sent.
     pub crossed: bool,
-    /// It came in a packet of TCP without the flag PSH.
-    pub lacks_push: bool,
     pub time_ns: i64,
 }
 

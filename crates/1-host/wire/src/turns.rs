@@ -66,7 +66,7 @@ pub(crate) struct Part {
 
 /// A server's packet or record, whose last byte is passing.
 pub(crate) struct Reply {
-    pub at: Position,
+    pub began_ns: i64,
     pub bytes: u64,
     /// The pause that ends a response after it.
     pub quiet_ns: i64,
@@ -316,9 +316,8 @@ impl Turns {
         self.crossings = self.crossings.saturating_add(1);
     }
 
-    pub fn response(&mut self, Reply { at, bytes, quiet_ns, may_be_control }: Reply, calls: &mut Calls) {
-        let (was_asked, began_ns, now_ns) = (self.was_asked, at.time_ns, calls.now_ns);
-        let may_be_new = !may_be_control && !calls.writes.is_within_one(at.seq);
+    pub fn response(&mut self, Reply { began_ns, bytes, quiet_ns, may_be_control }: Reply, calls: &mut Calls) {
+        let (was_asked, now_ns) = (self.was_asked, calls.now_ns);
         self.lose_turn();
         let follows_silence = match calls.open.front() {
             Some(call) => {
@@ -327,11 +326,11 @@ impl Turns {
             None => calls.breaks_silence || self.initiative.server_pause_ns(began_ns) > QUIET_NS,
         };
         let parts_apart_ns = if self.may_answer_go_on { DOUBTED_PAUSE_NS } else { PARTS_APART_NS };
-        if self.initiative.server_pause_ns(began_ns) > parts_apart_ns && may_be_new {
+        if self.initiative.server_pause_ns(began_ns) > parts_apart_ns && !may_be_control {
             self.plain_turns.restart();
         }
         self.may_answer_go_on = bytes >= FULL_PACKET_BYTES;
-        let goes_on = calls.open.front().is_some_and(|call| call.is_settling()) && may_be_new;
+        let goes_on = calls.open.front().is_some_and(|call| call.is_settling()) && !may_be_control;
         self.see(Role::Server, bytes, now_ns, calls);
         let is_unasked = follows_silence && !may_be_control;
         if is_unasked {

@@ -179,18 +179,12 @@ impl Conversation {
         }
         let (header, rest) = message.split_at(self.habits.header_bytes.unwrap_or(0).min(bytes));
         let mut first_ns = None;
-        let packets_of = |write| <[u8]>::chunks(write, 1448).zip(flags_of(write));
-        for (packet, flag) in packets_of(header).chain(packets_of(rest)) {
+        for packet in header.chunks(1448).chain(rest.chunks(1448)) {
             self.recording.now_ns += self.random.random_range(10..80) * MICROSECOND_NS;
-            first_ns.get_or_insert(self.recording.send(from, flag, packet).now_ns);
+            first_ns.get_or_insert(self.recording.send(from, Flag::Ack, packet).now_ns);
         }
         first_ns.expect("no message is empty")
     }
-}
-
-/// Of a write's packets.
-fn flags_of(write: &[u8]) -> impl Iterator<Item = Flag> + use<> {
-    std::iter::repeat_n(Flag::More, write.len().saturating_sub(1) / 1448).chain([Flag::Ack])
 }
 
 /// By the last byte of its source's address.
@@ -294,7 +288,7 @@ fn plain_turns_on_a_new_connection_leave_no_doubt_once_its_server_has_shown_that
 }
 
 #[test]
-fn before_that_only_a_short_prompt_request_is_in_doubt() {
+fn before_that_only_a_short_prompt_request_or_an_answer_in_parts_is_in_doubt() {
     let mut tally = Tally::default();
     for seed in seeds() {
         let conversation = Conversation::draw(seed, true);
@@ -303,7 +297,7 @@ fn before_that_only_a_short_prompt_request_is_in_doubt() {
         let mut answered_ns = 0;
         for (turn, span) in found.spans(Kind::Client).iter().enumerate() {
             let is_prompt = span.start_ns - std::mem::replace(&mut answered_ns, span.last_ns()) < 10 * MILLISECOND_NS;
-            let may_be_pushed = is_prompt && span.req_bytes <= 320;
+            let may_be_pushed = (is_prompt && span.req_bytes <= 320) || span.resp_bytes > 1448;
             // A prompt request that is like the last shows nothing.
             let is_early = turn < usize::from(PLAIN_TURNS_MIN) + 8;
             assert!(span.facts.unproven.is_empty() || (is_early && may_be_pushed), "seed {seed}, turn {turn}");

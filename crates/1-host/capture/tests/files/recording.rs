@@ -26,10 +26,7 @@ pub fn get(target: &str) -> String {
 pub enum Flag {
     Syn,
     SynAck,
-    /// With PSH, if it has a payload.
     Ack,
-    /// Without, as its write goes on.
-    More,
     Fin,
     Reset,
     /// From a host that has no such connection.
@@ -121,8 +118,7 @@ impl Recording {
         let (tcp, flag_bytes) = match flag {
             Flag::Syn => (tcp.syn(), 1),
             Flag::SynAck => (tcp.syn().ack(ack), 1),
-            Flag::Ack if !payload.is_empty() => (tcp.psh().ack(ack), 0),
-            Flag::Ack | Flag::More => (tcp.ack(ack), 0),
+            Flag::Ack => (tcp.ack(ack), 0),
             Flag::Fin => (tcp.fin().ack(ack), 1),
             Flag::Reset => (tcp.rst().ack(ack), 0),
             Flag::BareReset => (tcp.rst(), 0),

@@ -128,40 +128,6 @@ fn plain_calls_after_one_record_of_tls_have_spans() {
 }
 
 #[test]
-fn an_answer_of_several_packets_is_proven_if_it_was_one_write() {
-    // Without PSH on a short packet, its sender sets that flag by some other rule.
-    for (flag, bytes, doubt) in
-        [(Flag::More, 1448, NONE), (Flag::Ack, 1448, Unproven::END), (Flag::More, 900, Unproven::END)]
-    {
-        let mut recording = Recording::connected();
-        recording.ask(QUERY).send(SERVER, flag, &vec![7; bytes]).answer(DONE);
-        assert_eq!(unproven(&idle(&mut recording, 6).read()), [doubt]);
-    }
-}
-
-#[test]
-fn so_is_one_of_several_records() {
-    let (first, second) = (data(1443), data(300));
-    let both = [&first[..], &second].concat();
-    for (flag, cut, doubt) in [(Flag::More, 1448, NONE), (Flag::More, 1500, NONE), (Flag::Ack, 1448, Unproven::END)] {
-        let mut recording = tls13(&[]);
-        recording.ask(data(400)).answer(data(200)).wait_ms(20);
-        recording.ask(data(500)).send(SERVER, flag, &both[..cut]).answer(&both[cut..]);
-        assert_eq!(unproven(&idle(&mut recording, 6).read()), [NONE, doubt]);
-    }
-}
-
-#[test]
-fn a_write_that_waits_for_its_window_is_no_sign_of_pushes() {
-    let mut recording = Recording::connected();
-    for turn in 0..40 {
-        recording.ask([QUERY, &vec![b' '; 10 * (turn % 2)]].concat());
-        recording.send(SERVER, Flag::More, &[7; 1448]).wait_ms(30).answer(DONE);
-    }
-    assert_eq!(unproven(&idle(&mut recording, 6).read())[33..], [NONE; 7]);
-}
-
-#[test]
 fn a_header_that_is_written_by_itself_hides_no_call() {
     let mut recording = Recording::connected();
     recording.answer("a greeting of some length, in plain text\n");

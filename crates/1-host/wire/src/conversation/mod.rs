@@ -23,7 +23,6 @@ use crate::probation::Probation;
 use crate::protocols::http2::Http2;
 use crate::protocols::unknown::UnknownProtocol;
 use crate::protocols::{self, Reader, Sniffed, proxy};
-use crate::writes::Writes;
 use crate::{Call, Chunk, Findings, Position, Role, Side, UNDECIDED_NS_MAX};
 
 /// A protocol's own state and its box, roughly.
@@ -77,7 +76,6 @@ pub struct Conversation {
     /// Its parser took the other end for the client.
     was_turned: bool,
     pairing: Pairing,
-    writes: Writes,
     may_be_shifted: bool,
     /// The client will send no more. Unless it has left too, it may still read.
     client_closed: bool,
@@ -127,7 +125,6 @@ impl Conversation {
             reversed: false,
             was_turned: false,
             pairing: Pairing::new(from_start),
-            writes: Writes::default(),
             may_be_shifted: false,
             client_closed: false,
             client_left: false,
@@ -400,7 +397,6 @@ impl Conversation {
             self.pairing.see_request(chunk.time_ns, self.open.iter().all(Call::is_settling));
         } else {
             self.pairing.see_answer(chunk.time_ns);
-            self.writes.see(chunk);
         }
         let before = Tally::of(findings);
         let mut calls = calls_at(&mut self.open, &mut self.probation, findings, chunk.time_ns);
@@ -410,7 +406,7 @@ impl Conversation {
         calls.doubted_ack = (!self.whole).then_some(chunk.ack);
         calls.owners = [self.client, self.client.other()].map(|side| self.owners[side as usize]);
         calls.owners[Role::Server as usize].take_if(|_| self.server_left);
-        (calls.crossed, calls.reversed, calls.writes) = (chunk.crossed, self.reversed, self.writes);
+        (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
         (calls.may_be_shifted, calls.is_unheard) = (self.may_be_shifted, role == Role::Server && self.client_left);
         let blank_request = self.blank_request.take_if(|_| role == Role::Server);
         calls.blank_request = blank_request.filter(|(at, _)| chunk.time_ns - at.time_ns <= UNDECIDED_NS_MAX);
@@ -599,7 +595,6 @@ fn calls_at<'a>(
         breaks_silence: false,
         is_client_led: false,
         crossed: false,
-        writes: Writes::default(),
         reversed: false,
         is_unheard: false,
         handover: None,

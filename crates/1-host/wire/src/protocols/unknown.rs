@@ -102,7 +102,7 @@ impl UnknownProtocol {
             Role::Client => self.turns.request("TCP".into(), Part::plain(chunk.start(), bytes), calls),
             Role::Server => self
                 .turns
-                .response(Reply { at: chunk.start(), bytes, quiet_ns: QUIET_NS, may_be_control: false }, calls),
+                .response(Reply { began_ns: chunk.time_ns, bytes, quiet_ns: QUIET_NS, may_be_control: false }, calls),
         }
         // An unreadable connection's marks will stand for those.
         calls.has_unread &= !self.overlapped;

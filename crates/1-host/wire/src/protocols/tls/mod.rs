@@ -431,8 +431,8 @@ impl Parser for Tls {
                 true => self.server_record(body_bytes, calls),
                 false => (record[0] == APPLICATION_DATA && self.may_be_short_body(calls)).then_some(QUIET_NS),
             };
-            let (at, may_be_control) = (head.at, CONTROL_BYTES.contains(&body_bytes));
-            self.passing = quiet_ns.map(|quiet_ns| Reply { at, bytes: length as u64, quiet_ns, may_be_control });
+            let (began_ns, may_be_control) = (head.at.time_ns, CONTROL_BYTES.contains(&body_bytes));
+            self.passing = quiet_ns.map(|quiet_ns| Reply { began_ns, bytes: length as u64, quiet_ns, may_be_control });
         } else if !self.client_record(record, body_bytes, head.at.time_ns) {
             self.finished_ns = calls.now_ns;
         } else if self.is_goodbye(body_bytes, calls) {
