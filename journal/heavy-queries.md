@@ -36,7 +36,7 @@ One trap was found by reading: a reader renews the status that all share, on its
 
 The test gives simulated nodes a low-priority runtime that is never run. Commits, look-ups, searches and the present's sums must finish, and the heavy ones must not.
 
-**Not solved.** The slowest light questions still take over a second. A search drops only between segments, and a merged segment can take long, but that was not shown to be the cause.
+**Not solved.** The slowest light questions still take over a second. Heavy searches do most of that: with two of them alone the overview's p90 was 0.33 s, and with the other six clients 0.04 s. Each round of a search has its 50 ms anew, and drops only between segments.
 
 ## A million pods
 
@@ -53,5 +53,7 @@ A sum by instance held every cell three times: in the lanes, in the node's total
 | --- | --- | --- |
 | By host, alone | 12 s, 1,815 MiB | 19 s, 504 MiB, and the same answer |
 | Four questions at once | All partial after 9 to 13 s, 2,292 MiB | Three whole after 31 s, 690 MiB. The one by instance is partial, and says so |
+
+The limit first held for every sum by instance. Another model's review found that a calm overview reads the whole fleet's, so a large fleet on small nodes would never have had an all-clear. Views of the present are now exempt.
 
 I had expected parts only to cost time. They also keep each task inside its 4 s, so answers are whole that a node with memory to spare gives up on.

@@ -41,7 +41,7 @@ async fn ask(traces: &[Trace], members_max: Option<usize>, question: &str) -> Va
     let store = Small(MemoryTraces::new([]), members_max);
     traces.chunks(200).for_each(|commit| store.0.add(commit));
     let server = Server::of(reqpath_api::router(Arc::new(Engine::over(store)), Arc::new(Cluster::default()))).await;
-    server.json(&format!("/api/v1/labels?{question}"), 200).await
+    server.json(&format!("/api/v1/{question}"), 200).await
 }
 
 #[tokio::test]
@@ -50,6 +50,7 @@ async fn labels_that_are_read_in_parts_give_the_same_answer() {
     for question in
         ["by=host&since=1000s", "by=host&since=1000s&until=25s", "since=1000s", "by=host&label=host=h1&since=1000s"]
     {
+        let question = &format!("labels?{question}");
         let mut answers = [ask(&traces, None, question).await, ask(&traces, Some(200), question).await];
         for answer in &mut answers {
             assert_eq!(answer["coverage"].take()["partial_because"], json!([]), "{question}");
@@ -58,9 +59,31 @@ async fn labels_that_are_read_in_parts_give_the_same_answer() {
     }
 }
 
+/// Each of its 20 pods has a cell in each of an overview's steps.
+async fn mood_of_a_steady_fleet(since: &str) -> Value {
+    let mut traces = traffic(0..1000, |_, usual| usual);
+    for (number, trace) in traces.iter_mut().enumerate() {
+        trace.spans[2].span.instance = Instance::named("cart-host", "cart", &format!("cart-{}", number % 20));
+    }
+    let question = format!("overview?since={since}");
+    assert_eq!(ask(&traces, None, &question).await["finding"]["mood"], "calm");
+    ask(&traces, Some(200), &question).await["finding"]["mood"].take()
+}
+
+#[tokio::test]
+async fn a_large_fleet_gets_its_all_clear_for_the_present_on_a_small_node() {
+    assert_eq!(mood_of_a_steady_fleet("5m").await, "calm");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is not known to be calm")]
+async fn known_issue_a_large_fleet_gets_its_all_clear_for_a_longer_period_on_a_small_node() {
+    assert_eq!(mood_of_a_steady_fleet("6m").await, "calm", "it is not known to be calm");
+}
+
 #[tokio::test]
 async fn more_groups_than_fit_are_those_of_the_newest_part_and_the_answer_says_so() {
-    let answer = ask(&churn(), Some(200), "by=instance&since=1000s").await;
+    let answer = ask(&churn(), Some(200), "labels?by=instance&since=1000s").await;
     let groups = Vec::from_iter(answer["groups"].as_array().unwrap().iter().map(|it| &it["values"][0]));
     assert!(groups.len() < 300 && groups.contains(&&json!("cart-999")), "{}", groups.len());
     assert!(answer["coverage"]["partial_because"].to_string().contains("older part is left out"));

@@ -344,8 +344,7 @@ impl<B: Backend> Traces for Engine<B> {
     }
 
     async fn rollup(&self, query: &RollupQuery) -> Result<Rollup, QueryError> {
-        let members_max = self.backend.members_max().filter(|_| query.about == About::Members);
-        let window = Window { members_max, ..Window::new(query)? };
+        let window = Window::new(query)?.with_members_max(self.backend.members_max());
         if let Some(rollup) = self.running_sum(&window).await? {
             return Ok(rollup);
         }

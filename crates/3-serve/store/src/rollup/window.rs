@@ -106,6 +106,14 @@ impl Window {
         (self.reads_once || self.query.until_ns - self.query.from_ns <= length_ns_max) && !self.is_recounted()
     }
 
+    /// A short sum in one step, or for a view of the present, gets no limit. It grows only with the live fleet, and
+    /// verdicts and alerts need it whole.
+    pub fn with_members_max(self, members_max: Option<usize>) -> Self {
+        let is_of_live_fleet = self.is_short() && (self.steps == 1 || self.query.is_urgent);
+        let is_limited = self.query.about == About::Members && !is_of_live_fleet;
+        Window { members_max: members_max.filter(|_| is_limited), ..self }
+    }
+
     /// Whether sums of all entries together can answer it.
     pub fn is_of_any_entry(&self) -> bool {
         self.query.about == About::Traces && self.query.without_entries && !self.is_recounted() && !self.needs_entries()
