@@ -30,6 +30,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Sure only in the worst case](worst-case-ratings.md)
 - [Second opinions, and what the search can spare](second-opinions.md)
 - [Errors that leave no sign](errors-without-signs.md)
+- [No sign is not no risk](first-signs.md)
 - [What the agent has not proved](unproven-spans.md)
 - [A CI whose verdicts do not depend on the machine](steady-ci.md)
 - [Why whole runs of CI failed by chance](chance-failures.md)

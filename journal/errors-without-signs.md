@@ -50,9 +50,9 @@ Each set was drawn after the last one's failures were mended.
 | 900000 to 901999 | 1 |
 
 So the rate has fallen from about 1 in 500 to about 1 in 2,000, and not to zero. These are bounds that were fitted to failures, and no proofs.
-The last failure, 901320, is open. One method loses a late call in 6% of its requests, and the measured rate lags behind that for the first four seconds: 15 of 244 requests from 0.99 up are wrong.
+The last failure, 901320, was [mended later](first-signs.md), with 702329. One method loses a late call in 6% of its requests, and the measured rate lags behind that for the first four seconds: 15 of 244 requests from 0.99 up are wrong.
 
-Seed 702329 cannot be mended. Its first four requests end before the process has made any call, and all four make one half a second later. Until then its records are those of a process that never calls.
+Seed 702329 seemed beyond mending. Its first four requests end before the process has made any call, and all four make one half a second later. Until then its records are those of a process that never calls.
 The test leaves out the capture's first two lags for that reason, but this process's first request came later.
 
 ## Deleted

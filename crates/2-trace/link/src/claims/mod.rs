@@ -11,6 +11,7 @@ use reqpath_records::{DoubtCause, Fragment, Name, Parentless, SECOND_NS, Span, S
 use rustc_hash::FxHashMap;
 
 use crate::horizon::Horizon;
+use crate::track_record::DOUBT_MAX;
 use crate::unwanted::{CLAIMED_MAX, UNSUSPECTED_FACTOR};
 use crate::window::Window;
 use pauses::{LooseCalls, Rivals};
@@ -252,7 +253,9 @@ impl Claims {
         };
         for Claimant { mut fragment, claims, whole } in self.held.extract_if(.., |it| !stays(it)) {
             if let Fragment::Request { confidence, .. } = &mut fragment {
-                let doubt = 1.0 - whole * claims.iter().map(|claim| 1.0 - risk(claim)).product::<f32>();
+                // Most undecided calls still find another request, so they only keep this one from being sure.
+                let lacks_none = claims.iter().map(|claim| 1.0 - risk(claim)).product::<f32>();
+                let doubt = 1.0 - whole * lacks_none.max(1.0 - DOUBT_MAX);
                 confidence.cap(DoubtCause::LoneCalls, 1.0 - doubt / (1.0 + chance_fits * doubt));
             }
             window.fragments.push(fragment);

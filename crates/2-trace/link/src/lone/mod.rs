@@ -157,7 +157,8 @@ impl LoneCalls {
             // So many of the others would have come just as promptly by chance.
             let recent_events = self.jobs_ns.range(start_ns - 2 * SECOND_NS..start_ns - PROMPT_NS).count();
             let chance = recent_events as f32 * PROMPT_NS as f32 / (2 * SECOND_NS) as f32;
-            return is_in_idle_period || (all - part) * chance.max(RISK_MAX) < RISK_MAX * part;
+            // One more is counted, or a class's first call would prove itself.
+            return is_in_idle_period || chance + (all - part) * chance.max(RISK_MAX) < RISK_MAX * part;
         }
         class.in_idle_periods.add(1.0, is_in_idle_period.into());
         if !is_in_idle_period {

@@ -12,6 +12,8 @@ const BURSTS_MAX: usize = 64;
 const CANDIDATES: usize = 8;
 /// By how much an interval may differ from the last, as shares of it.
 const TOLERANCES: [f32; 5] = [0.001, 0.005, 0.025, 0.1, 0.3];
+/// A call is no tick of a timer whose ticks mostly keep a tolerance this many times narrower.
+const EXACTER_FACTOR: f32 = 10.0;
 const INTERVALS_MAX: usize = 24;
 /// Of a timer's ticks, this share is late or was adopted.
 const MISSED_SHARE: f32 = 0.1;
@@ -25,7 +27,8 @@ struct Burst {
     times_ns: [i64; 3],
     /// Its calls that still count as unproven.
     counted: f32,
-    is_tick: bool,
+    /// The least within which it has kept a rhythm.
+    tolerance: Option<f32>,
 }
 
 pub struct Tick {
@@ -53,18 +56,22 @@ impl Rhythm {
             (last.times_ns[2], self.latest) = (last.times_ns[2].max(end_ns), place - 1);
             return None;
         }
-        self.bursts.insert(place, Burst { times_ns: [start_ns, end_ns, end_ns], counted: 0.0, is_tick: false });
+        self.bursts.insert(place, Burst { times_ns: [start_ns, end_ns, end_ns], counted: 0.0, tolerance: None });
         self.latest = place;
         // A timer has a fixed rate, or sleeps once its work has ended.
         let tries = (place.saturating_sub(CANDIDATES)..place).rev().flat_map(|last| [(last, 0), (last, 2)]);
         let mut tries = tries.flat_map(|it| TOLERANCES.map(|tolerance| (it, tolerance)));
         let (ticks, tolerance) = tries.find_map(|((last, from), it)| Some((self.ticks(last, from, it)?, it)))?;
         let mut earlier_calls = 0.0;
-        for &tick in &ticks {
-            self.bursts[tick].is_tick = true;
-            earlier_calls += std::mem::take(&mut self.bursts[tick].counted);
+        // Any call fits an exact timer's ticks if the tolerance is wide enough.
+        let is_exact = |&&tick: &&usize| self.bursts[tick].tolerance.is_some_and(|it| EXACTER_FACTOR * it < tolerance);
+        let is_stray = 2 * ticks.iter().filter(is_exact).count() > ticks.len();
+        for &tick in ticks.iter().filter(|_| !is_stray) {
+            let burst = &mut self.bursts[tick];
+            burst.tolerance = Some(burst.tolerance.map_or(tolerance, |it| it.min(tolerance)));
+            earlier_calls += std::mem::take(&mut burst.counted);
         }
-        let others = self.bursts.range(ticks[ticks.len() - 1]..place).filter(|it| !it.is_tick).count();
+        let others = self.bursts.range(ticks[ticks.len() - 1]..place).filter(|it| it.tolerance.is_none()).count();
         let period_ns = start_ns - self.bursts[ticks[1]].times_ns[0];
         Some(Tick { period_ns, risk: 2.0 * tolerance * others as f32 / ticks.len() as f32, earlier_calls })
     }

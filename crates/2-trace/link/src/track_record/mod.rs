@@ -34,7 +34,7 @@ const MEMORY_NS: f32 = 3e9;
 const MEMORY_COUNT: f32 = 200.0;
 /// A quiet process would else carry the doubts of its start for minutes.
 const YOUNG_MEMORY_SHARE: f32 = 0.1;
-/// Where rivals are often close, some are missed. So any link has its class's mean doubt, up to this, and any request half of its method's.
+/// Where rivals are often close, some are missed. So any link has its class's mean doubt, and any request half of its method's, up to this.
 const SHARED_DOUBT_MAX: f32 = 0.005;
 /// These bounds are for what passes as sure. Beyond this doubt the engines err the other way.
 pub const DOUBT_MAX: f32 = 0.15;
@@ -47,6 +47,8 @@ const ADOPTED_MAX: f32 = 0.3;
 const YOUNG_DOUBTS: [f32; 2] = [0.05, 0.002];
 /// Until two of a process's have, nothing is known of it. That counts as so many, which leaves a request unsure.
 const NONE_SETTLED: f32 = 0.4;
+/// The same for a whole process, which may be one that calls only after its responses: about one in four does make late calls.
+const YOUNG_PROCESS_DOUBT: f32 = 0.25;
 const YOUNG_REQUESTS: f32 = 300.0;
 /// More open requests than this are a crowd. One that outlasts so many rounds is of streams.
 const FEW_REQUESTS: f32 = 32.0;
@@ -173,12 +175,14 @@ impl TrackRecord {
         self.settle(window);
         self.twins.doubt(&mut window.fragments[first..]);
         self.riders.doubt(&mut window.fragments[first..]);
+        let young_doubt = (YOUNG_PROCESS_DOUBT / self.settled as f32).min(DOUBT_MAX);
         let strays = self.strays.leaning_on(0.0, 4.0);
         for fragment in &mut window.fragments[first..] {
             match fragment {
                 Fragment::Request { request, calls, confidence } => {
                     let is_observed = !calls.is_empty() && !calls.iter().any(|call| is_inferred(&call.span));
                     self.bound_request(request, confidence, is_observed);
+                    confidence.cap(DoubtCause::FewRequests, 1.0 - young_doubt);
                     lower(confidence, DoubtCause::TrackRecord, strays);
                     calls.iter_mut().for_each(|call| self.bound_link(call));
                 }
@@ -294,7 +298,7 @@ impl TrackRecord {
         let key = self.has_called.then_some(request.method);
         let Method { doubt, settled, probed } = *self.methods.entry(key).or_default();
         if !is_observed {
-            lower(confidence, DoubtCause::TrackRecord, doubt.leaning_on(0.0, 1.0).min(SHARED_DOUBT_MAX) / 2.0);
+            lower(confidence, DoubtCause::TrackRecord, (doubt.leaning_on(0.0, 1.0) / 2.0).min(SHARED_DOUBT_MAX));
         }
         // As just after an agent's restart. Timing has had no practice, and no check, on such a process.
         let is_unlike_others =

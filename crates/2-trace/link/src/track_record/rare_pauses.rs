@@ -27,7 +27,7 @@ impl RarePauses {
         }
         for fragment in if self.missed_ns.is_some() { fragments } else { &mut [] } {
             let Fragment::Request { request, calls, confidence } = fragment else { continue };
-            if calls.iter().all(|call| is_inferred(&call.span)) {
+            if request.facts.start_lag_us.is_none() && calls.iter().all(|call| is_inferred(&call.span)) {
                 continue;
             }
             let (usual, pause_ns) = (self.pauses_ns.entry(request.method).or_default(), pause_ns(request, calls));

@@ -7,10 +7,10 @@
 use reqpath_records::{Call, MILLISECOND_NS, Name};
 use rustc_hash::FxHashMap;
 
-use super::is_guessed;
+use super::{is_guessed, is_inferred};
 
-/// Calls that begin within this long of each other are a fan-out.
-const FAN_OUT_NS: i64 = MILLISECOND_NS / 5;
+/// Calls that begin within this long of each other are a fan-out, unless probes saw only some of a request's calls.
+const FAN_OUT_NS: i64 = MILLISECOND_NS / 2;
 /// The chance that a surplus call is another's. An engine that has learned such a step admits little of it.
 const CHANCE_MIN: f32 = 0.4;
 const CHANCE_PER_DOUBT: f32 = 4.0;
@@ -28,6 +28,7 @@ pub struct Method {
 }
 
 fn unheld(calls: &[Call]) -> impl Iterator<Item = usize> {
+    let is_probed = !calls.iter().all(|call| is_inferred(&call.span));
     let (mut started_ns, mut busy_ns) = (i64::MIN, i64::MIN);
     calls.iter().enumerate().filter_map(move |(place, call)| {
         let (start_ns, end_ns) = (call.span.start_ns, call.span.last_ns());
@@ -35,7 +36,7 @@ fn unheld(calls: &[Call]) -> impl Iterator<Item = usize> {
         let is_beside = start_ns < busy_ns || next_ns < end_ns;
         let is_apart = start_ns.saturating_sub(started_ns).min(next_ns.saturating_sub(start_ns)) >= FAN_OUT_NS;
         (started_ns, busy_ns) = (start_ns, busy_ns.max(end_ns));
-        (is_beside && is_apart && is_guessed(&call.span)).then_some(place)
+        (is_beside && (is_apart || is_probed) && is_guessed(&call.span)).then_some(place)
     })
 }
 

@@ -3,7 +3,7 @@
 //! The other bounds spread such calls evenly. But they mostly stem from one method or one timer, and nothing tells which.
 //! So each method bears them all, and each link those of its class. Nothing falls below [`DOUBT_MAX`] by this.
 
-use reqpath_records::{Call, DoubtCause, Fragment, Kind, Name, Parentless, Rating, Span, SpanId};
+use reqpath_records::{Call, DoubtCause, Fragment, Kind, Name, Parentless, Rating, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::surplus::Method;
@@ -21,7 +21,7 @@ const ADOPTED_PER_STRAY: f32 = 2.0;
 /// Even a class's best links have its mean doubt beyond this, and twice if probes miss the class.
 const FREE_DOUBT: f32 = 0.015;
 /// A call that is likelier a job's counts as this part of one that is lacking.
-const UNPROVEN_WEIGHT: f32 = 0.3;
+const UNPROVEN_WEIGHT: f32 = 0.5;
 /// Requests are known to use a class if it has so many links for each.
 const LINKS_PER_REQUEST_MIN: f32 = 0.1;
 /// A class with this share of late calls has lone ones that are late too.
@@ -32,15 +32,19 @@ const LOSING_SHARE: f32 = 0.04;
 const UNFELT_PER_UNOBSERVED: f32 = 2.0;
 /// No response bounds a detached call, so this share of such links may be another request's.
 const ADOPTED_PER_DETACHED: f32 = 0.03;
-/// A crowd always has calls that nobody has taken yet. Those beyond so many times the number that usually find one may be lost.
-const USUAL_FACTOR: f32 = 2.5;
-/// A class's first links show nothing usual, since a cold engine adopts calls that it will soon leave alone.
+/// A crowd always has calls that nobody has taken yet, and an incident ten times as many. Those of a class beyond so many
+/// times the number that usually find a request may be lost.
+const USUAL_FACTOR: f32 = 15.0;
+/// A class's first links prove nothing, since a cold engine adopts calls that it will soon leave alone.
 const FIRST_LINKS: f32 = 30.0;
 /// A rarer method counts as this share of the requests. Else one lost call would make it unsure for minutes.
 const METHOD_SHARE_MIN: f32 = 0.3;
-/// So many lacking calls tell of no pattern, and so much for each request is left to the other bounds.
+/// So many lacking calls tell of no pattern, and so much for each request is in its own doubt already.
 const FREE_CALLS: f32 = 2.0;
 const FREE_PER_REQUEST: f32 = 0.02;
+/// Those may still be the first signs of calls that have yet to come. So no request is surer than their rate, of which the
+/// calls that have left give this much at most: a quiet process remembers a timer's first ticks for minutes.
+const FIRST_SIGNS_MAX: f32 = 0.08;
 /// Like calls of one request go wrong together. So a link's doubt counts for half of them, up to this many.
 const RUN_MAX: f32 = 8.0;
 /// An alibi is doubted once its class has more strays and late calls than these first ones, and this many for each job's call.
@@ -52,8 +56,11 @@ const ALIBI_PRIOR_LINKS: f32 = 30.0;
 /// For each call that is seen to be a surplus, another may fill a gap or push a request's own call out.
 const LACKING_PER_SURPLUS: f32 = 1.5;
 /// Its own link bears this part of the chance that it is another's, which leaves it unsure if its method seldom makes it.
+/// It bears all of that if probes should have seen the call.
 const DOUBT_PER_SURPLUS: f32 = 0.3;
 const FAILED_MAX: usize = 4096;
+/// Calls that were in hand when an engine failed never leave through here.
+const LOOSE_MAX: usize = 1 << 17;
 
 #[derive(Default)]
 struct Class {
@@ -65,15 +72,17 @@ struct Class {
     lost: Share,
     /// Of its inferred links.
     doubt: Share,
-
     is_observed: bool,
     /// Of its calls that lie in no request: those without an alibi.
     objections: Share,
     /// All that it has had.
     links: f32,
+    inferred_links: f32,
     lone_calls: f32,
     /// Those that nobody has taken yet.
     loose: f32,
+    /// Fading: how much of what those counted for has found a request since.
+    found: f32,
     /// Its inferred calls in the request at hand.
     run: u32,
 }
@@ -94,6 +103,7 @@ impl Class {
         self.links += 1.0;
         self.is_observed |= !is_inferred(&call.span);
         if is_inferred(&call.span) {
+            self.inferred_links += 1.0;
             self.doubt.add(1.0, 1.0 - call.confidence.get());
         }
     }
@@ -101,9 +111,11 @@ impl Class {
     /// What an inferred link may have beyond its own.
     fn more_doubt(&self, call: &Call, is_probed: bool) -> f32 {
         let doubt = self.doubt.leaning_on(0.0, PRIOR_COUNT);
+        let is_missed = is_probed && call.span.facts.start_lag_us.is_some();
         let of_class = ADOPTED_PER_STRAY * self.strays.leaning_on(0.0, PRIOR_COUNT)
             + (doubt - FREE_DOUBT).max(0.0)
-            + if is_probed && !self.is_observed { doubt } else { 0.0 };
+            + if is_probed && !self.is_observed { doubt } else { 0.0 }
+            + if is_missed && self.inferred_links < FIRST_LINKS { DOUBT_MAX } else { 0.0 };
         match call.span.shares {
             Some(_) => SHARED_VALUE_FACTOR * of_class,
             None => of_class + (1.0 - call.confidence.get()) * ((self.run as f32).min(RUN_MAX) / 2.0 - 1.0).max(0.0),
@@ -151,10 +163,10 @@ pub struct WorstCase {
     is_probed: bool,
     /// The latest requests that failed. A call that outlives one is cut off, and shows no habit of late calls.
     failed: FxHashSet<SpanId>,
-    /// The calls that nobody has taken yet, each with what it has counted for in all its rounds.
+    /// The calls that have been without a taker and have yet to leave, each with what it has counted for in all those rounds.
     loose: FxHashMap<SpanId, f32>,
-    /// For each round: how much of that count has found a request since.
-    found: Share,
+    /// Fading.
+    rounds: f32,
     /// All that there have been.
     requests: f32,
 }
@@ -172,14 +184,19 @@ impl WorstCase {
                 Fragment::Request { request, calls, confidence } => {
                     self.bound_links(calls, *confidence);
                     let (method, least) = (&self.methods[&request.method], METHOD_SHARE_MIN * self.lacking.all);
-                    let each =
-                        |calls: f32, requests: f32| (calls - FREE_CALLS).max(0.0) / (requests.max(least) + PRIOR_COUNT);
-                    let lacks = each(self.lacking.part + undecided, method.requests)
-                        + LACKING_PER_SURPLUS * each(self.surplus, method.alike(calls));
-                    for (place, chance) in Vec::from_iter(method.surplus(calls)) {
-                        lower(&mut calls[place].confidence, DoubtCause::TrackRecord, DOUBT_PER_SURPLUS * chance);
-                    }
+                    let each = |calls: f32, requests: f32| calls.max(0.0) / (requests.max(least) + PRIOR_COUNT);
+                    let lacking = self.lacking.part + undecided;
+                    let lacks = each(lacking - FREE_CALLS, method.requests)
+                        + LACKING_PER_SURPLUS * each(self.surplus - FREE_CALLS, method.alike(calls));
                     lower(confidence, DoubtCause::LoneCalls, lacks - FREE_PER_REQUEST);
+                    let rate = each(self.lacking.part, method.requests).min(FIRST_SIGNS_MAX)
+                        + each(undecided, method.requests);
+                    confidence.cap(DoubtCause::LoneCalls, 1.0 - rate.min(DOUBT_MAX));
+                    let is_missed = self.is_probed && request.facts.start_lag_us.is_some();
+                    for (place, chance) in Vec::from_iter(method.surplus(calls)) {
+                        let doubt = if is_missed { chance } else { DOUBT_PER_SURPLUS * chance };
+                        lower(&mut calls[place].confidence, DoubtCause::TrackRecord, doubt);
+                    }
                 }
                 Fragment::Detached { call, cause, .. } => {
                     self.bound_links(std::slice::from_mut(call), Rating::CERTAIN);
@@ -199,22 +216,25 @@ impl WorstCase {
 
     /// Of the calls that nobody has taken yet, those that may be lost.
     fn undecided(&mut self, window: &Window, first: usize, now_ns: i64, kept: f32) -> f32 {
-        let earlier = std::mem::take(&mut self.loose);
-        let linked = window.fragments[first..].iter().filter(|it| !matches!(it, Fragment::Lone { .. }));
-        let linked = linked.flat_map(Fragment::spans).take(if earlier.is_empty() { 0 } else { usize::MAX });
-        self.found.fade(kept);
-        let is_known = |span: &Span| self.classes.get(&span.method).is_some_and(|class| class.links >= FIRST_LINKS);
-        self.found.add(1.0, linked.filter_map(|span| earlier.get(&span.id).filter(|_| is_known(span))).sum());
-        let calls = Vec::from_iter(window.loose_calls(now_ns).filter(|call| is_unexplained(call)));
-        self.classes.values_mut().for_each(|class| class.loose = 0.0);
-        calls.iter().for_each(|call| self.classes.entry(call.method).or_default().loose += 1.0);
-        let mut loose = 0.0;
-        for call in calls {
-            let chance = self.classes[&call.method].stray_chance();
-            self.loose.insert(call.id, chance + earlier.get(&call.id).unwrap_or(&0.0));
-            loose += chance;
+        self.rounds = kept * self.rounds + 1.0;
+        self.classes.values_mut().for_each(|class| (class.loose, class.found) = (0.0, kept * class.found));
+        for fragment in if self.loose.is_empty() { &[] } else { &window.fragments[first..] } {
+            for span in fragment.spans() {
+                if let Some(counted) = self.loose.remove(&span.id)
+                    && !matches!(fragment, Fragment::Lone { .. })
+                    && let Some(class) = self.classes.get_mut(&span.method).filter(|it| it.links >= FIRST_LINKS)
+                {
+                    class.found += counted;
+                }
+            }
         }
-        (loose - USUAL_FACTOR * self.found.leaning_on(0.0, 0.0)).max(0.0)
+        let calls = Vec::from_iter(window.loose_calls(now_ns).filter(|call| is_unexplained(call)));
+        calls.iter().for_each(|call| self.classes.entry(call.method).or_default().loose += 1.0);
+        calls
+            .iter()
+            .for_each(|call| *self.loose.entry(call.id).or_default() += self.classes[&call.method].stray_chance());
+        let unusual = |class: &Class| class.loose * class.stray_chance() - USUAL_FACTOR * class.found / self.rounds;
+        self.classes.values().filter(|class| class.loose > 0.0).map(|class| unusual(class).max(0.0)).sum()
     }
 
     fn fade(&mut self, kept: f32) {
@@ -223,6 +243,9 @@ impl WorstCase {
         }
         if self.failed.len() > FAILED_MAX {
             self.failed.clear();
+        }
+        if self.loose.len() > LOOSE_MAX {
+            self.loose.clear();
         }
         let shares = self
             .classes

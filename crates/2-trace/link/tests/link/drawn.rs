@@ -30,6 +30,10 @@ const UNFELT_SEEDS: [u64; 23] = [
     71047, 71316, 72549, 100056, 100995, 101183, 71770, 100332, 102062, 104492, 22042, 102226, 102545, 104862, 201226,
     301901, 302185, 401746, 401786, 502011, 700319, 701370, 801300,
 ];
+/// Their first requests leave before any call that they lack has shown, or just as the first have.
+const YOUNG_SEEDS: [u64; 2] = [702329, 901320];
+/// Probes miss a call that another request's fan-out adopts, or one in the pause of a request with no other.
+const MISSED_SEEDS: [u64; 2] = [2004622, 2003297];
 const REQUESTS_MAX: f64 = 3000.0;
 
 fn log_uniform(rng: &mut StdRng, range: Range<f64>) -> f64 {
@@ -281,6 +285,13 @@ fn adopted_timers_and_calls_that_probes_miss_are_not_over_rated() {
 #[test]
 fn errors_that_leave_no_sign_in_their_requests_are_not_over_rated() {
     let faults: Vec<String> = UNFELT_SEEDS.into_par_iter().flat_map(|seed| judge(seed).faults).collect();
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+#[test]
+fn first_requests_and_calls_beside_observed_ones_are_not_over_rated() {
+    let faults: Vec<String> =
+        YOUNG_SEEDS.into_par_iter().chain(MISSED_SEEDS).flat_map(|seed| judge(seed).faults).collect();
     assert!(faults.is_empty(), "{}", faults.join("\n"));
 }
 
