@@ -15,10 +15,10 @@ struct Shop {
 }
 
 impl Shop {
-    /// One service's name holds a terminal's escape code.
+    /// One service's name holds a terminal's escape code. The incident has a baseline, which a sure verdict needs.
     fn start() -> Self {
         let mut shop = Shop { folder: tempfile::tempdir().unwrap(), viewer: None, url: String::new() };
-        shop.run("sim shop --seed 3 --seconds 12 --incident 6..12 --out .").unwrap();
+        shop.run("sim shop --seed 3 --seconds 36 --incident 12..36 --out .").unwrap();
         shop.run("reconstruct spans.jsonl --out plain.jsonl").unwrap();
         let traces = shop.text("plain.jsonl").replace(r#""service":"payments""#, r#""service":"pay\u001b[2J""#);
         std::fs::write(shop.folder.path().join("traces.jsonl"), traces).unwrap();

@@ -65,6 +65,8 @@ pub enum Doubt {
     Beside(Party),
     /// It has always failed a little, and among many services some such rise comes by chance.
     Chance,
+    /// Its failures are new, but too little has been seen to date them, and so to tell what became of its calls.
+    Undated,
     /// Most services that do not wait for it have become slower with it.
     InCompany,
     /// It fails as large a share of its calls as it did before the trouble.

@@ -39,6 +39,7 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::Shared(other) => format!("others have much of the trouble too, above all {other}"),
         Doubt::Beside(other) => format!("the same requests may have failed at {other}"),
         Doubt::Chance => "it has always failed a little, and the rise may be chance".into(),
+        Doubt::Undated => "too little has been seen to rule out what it calls".into(),
         Doubt::InCompany => "most other services are slower too, as on a machine that is short of CPU".into(),
         Doubt::Unchanged => "it fails no more of its calls than it did before".into(),
         Doubt::HeavierMix => "it may only be asked for more of the heavy work that it has always done".into(),

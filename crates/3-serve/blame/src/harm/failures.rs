@@ -195,6 +195,10 @@ impl Case<'_> {
             let may_be_chance =
                 rise.is_some_and(|it| it.usual.amount >= FEW && it.now.rate() < SLIGHT && it.deviations() < CERTAIN);
             if spell.is_some() || are_many && amount >= TENTH * failed {
+                // With no onset there is no baseline, and so nothing would show that they lack their usual calls.
+                let timeline = &self.fleet.timeline;
+                let are_undated = spell.is_none()
+                    && timeline.ends(timeline.period, 0.0).any(|it| measure.change(it).excess() >= HALF * amount);
                 harms.extend(parts.iter().map(|&(_, part, amount)| {
                     let mut culprit = part.culprit.clone();
                     if spell.is_some_and(|spell| self.fails_as_ever(&culprit, spell)) {
@@ -202,6 +206,9 @@ impl Case<'_> {
                     }
                     if may_be_chance {
                         culprit.doubt(Doubt::Chance);
+                    }
+                    if are_undated && culprit.fault == Fault::Errors && !self.fleet.edges_of(culprit.party).is_empty() {
+                        culprit.doubt(Doubt::Undated);
                     }
                     Harm { rise, ..Harm::new(Symptom::Failures, culprit, amount, spell) }
                 }));

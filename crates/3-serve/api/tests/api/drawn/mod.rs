@@ -362,6 +362,11 @@ async fn a_bulkhead_that_fills_before_its_calls_are_overdue_does_not_get_its_cal
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_do_a_breakers_first_failures_that_are_too_few_to_have_an_onset() {
+    assert_none("sure and wrong", &[3_200_819, 3_201_064]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_optional_callees_failures_are_not_surely_why_requests_fail_at_the_next_ones_breaker() {
     assert_none("sure and wrong", &[931_139]).await;
 }
