@@ -54,6 +54,6 @@ A sum by instance held every cell three times: in the lanes, in the node's total
 | By host, alone | 12 s, 1,815 MiB | 19 s, 504 MiB, and the same answer |
 | Four questions at once | All partial after 9 to 13 s, 2,292 MiB | Three whole after 31 s, 690 MiB. The one by instance is partial, and says so |
 
-The limit first held for every sum by instance. Another model's review found that a calm overview reads the whole fleet's, so a large fleet on small nodes would never have had an all-clear. Views of the present are now exempt.
+The limit first held for every sum by instance. Another model's review found that a calm overview reads the whole fleet's, so a large fleet on small nodes would never have had an all-clear. Views of the present and verdicts of up to an hour are now exempt.
 
 I had expected parts only to cost time. They also keep each task inside its 4 s, so answers are whole that a node with memory to spare gives up on.

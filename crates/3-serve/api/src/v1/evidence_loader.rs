@@ -130,7 +130,7 @@ fn round_steps(period: Period, step_ms_min: i64, grain_ms: i64) -> Vec<RollupQue
 }
 
 fn of_members(query: &RollupQuery) -> RollupQuery {
-    RollupQuery { about: About::Members, operations: false, ..query.clone() }
+    RollupQuery { about: About::Members, operations: false, is_needed_whole: true, ..query.clone() }
 }
 
 fn steps_of(rollup: &Rollup) -> impl Iterator<Item = Period> {

@@ -61,7 +61,7 @@ async fn labels_that_are_read_in_parts_give_the_same_answer() {
 
 /// Each of its 20 pods has a cell in each of an overview's steps.
 async fn mood_of_a_steady_fleet(since: &str) -> Value {
-    let mut traces = traffic(0..1000, |_, usual| usual);
+    let mut traces = Vec::from_iter(traffic(-19_000..1000, |_, usual| usual).into_iter().step_by(10));
     for (number, trace) in traces.iter_mut().enumerate() {
         trace.spans[2].span.instance = Instance::named("cart-host", "cart", &format!("cart-{}", number % 20));
     }
@@ -71,14 +71,16 @@ async fn mood_of_a_steady_fleet(since: &str) -> Value {
 }
 
 #[tokio::test]
-async fn a_large_fleet_gets_its_all_clear_for_the_present_on_a_small_node() {
-    assert_eq!(mood_of_a_steady_fleet("5m").await, "calm");
+async fn a_large_fleet_gets_its_all_clear_for_up_to_an_hour_on_a_small_node() {
+    for since in ["5m", "15m", "1h"] {
+        assert_eq!(mood_of_a_steady_fleet(since).await, "calm", "{since}");
+    }
 }
 
 #[tokio::test]
 #[should_panic(expected = "it is not known to be calm")]
-async fn known_issue_a_large_fleet_gets_its_all_clear_for_a_longer_period_on_a_small_node() {
-    assert_eq!(mood_of_a_steady_fleet("6m").await, "calm", "it is not known to be calm");
+async fn known_issue_a_large_fleet_gets_its_all_clear_for_many_hours_on_a_small_node() {
+    assert_eq!(mood_of_a_steady_fleet("5h").await, "calm", "it is not known to be calm");
 }
 
 #[tokio::test]

@@ -53,6 +53,9 @@ pub struct RollupQuery {
     /// It is for a view of the last few minutes, which must not wait for heavy questions.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_urgent: bool,
+    /// A verdict rests on these members. For up to a few hours they are then read whatever memory they take.
+    #[serde(skip)]
+    pub is_needed_whole: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,8 @@ use crate::*;
 const SHORT_NS_MAX: i64 = 450 * SECOND_NS;
 /// The same for a reader's view of five minutes.
 const URGENT_NS_MAX: i64 = 1_200 * SECOND_NS;
+/// An hour's verdict, with its baseline. Over longer times the pods that have gone outnumber those that live.
+const WHOLE_NS_MAX: i64 = 3 * 3_600 * SECOND_NS;
 
 /// A query with its steps laid on the grain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,10 +108,10 @@ impl Window {
         (self.reads_once || self.query.until_ns - self.query.from_ns <= length_ns_max) && !self.is_recounted()
     }
 
-    /// A short sum in one step, or for a view of the present, gets no limit. It grows only with the live fleet, and
-    /// verdicts and alerts need it whole.
+    /// What verdicts, alerts and views of the present need gets no limit, while it grows only with the live fleet.
     pub fn with_members_max(self, members_max: Option<usize>) -> Self {
-        let is_of_live_fleet = self.is_short() && (self.steps == 1 || self.query.is_urgent);
+        let is_of_live_fleet = self.is_short() && (self.steps == 1 || self.query.is_urgent)
+            || self.query.is_needed_whole && self.query.until_ns - self.query.from_ns <= WHOLE_NS_MAX;
         let is_limited = self.query.about == About::Members && !is_of_live_fleet;
         Window { members_max: members_max.filter(|_| is_limited), ..self }
     }
