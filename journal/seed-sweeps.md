@@ -156,3 +156,4 @@ A seed costs about 8 CPU seconds on a loaded machine. Each hundred has 36 with f
 | 5,530,117 | A matcher held a call while its host's clock was set 20 s ahead. Its trace was dated by the former clock, but its deadline by the new one. It so seemed older than the hole of the late host that had served it, and passed as outside | A fragment's deadline goes by the clock that timed it. `a_call_that_was_held_while_its_clock_was_set_still_waits_for_a_host_that_may_have_served_it` |
 | 530,225 and 530,402 | An agent 20 s late had only greeted when the cluster failed. It then reported a drop while its batches were pushed back, and the period of loss began at its first cut | Before any watermark it begins at the host's first word. `a_drop_before_any_watermark_reaches_back_to_the_hosts_greeting` |
 | 55,530,151 | One of three agents under a name was 4.8 s late from its start, and the others seemed to report for it. Its calls through a NAT passed as users'. So did calls to its own address: one that was given up, and others in the moment between its first batch and its linker's progress | The spans of the 7.2 s after such a greeting wait until their deadlines. An agent that is later still is only noted behind a NAT, as before. The first form kept only a name's last greeting, which the others' changing addresses moved past the first calls. `a_clashing_agent_that_has_only_just_greeted_is_waited_for_behind_a_virtual_ip` and the two beside it |
+| 55,530,403 | One of two agents under a name was cut off, and then served its first calls, behind a NAT. Its hole counted only for the services that the name was known to run | Behind such an address it counts as a silent host's does. `a_silent_clashing_agent_may_be_behind_a_virtual_ip_whatever_the_others_run` |

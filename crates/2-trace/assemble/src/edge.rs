@@ -300,7 +300,7 @@ impl<'a> LoneSpan<'a> {
         let as_callee = |hosts| find(hosts).filter(|_| self.span.kind == Kind::Client);
         let mut counterparts = self.fleet.roles.counterparts(self.span).iter();
         match (peer, why) {
-            (Peer::Front, Why::Behind | Why::Awaited) => Some(of_any_host),
+            (Peer::Front, Why::Behind | Why::Awaited | Why::ClashingAgent) => Some(of_any_host),
             // A new process judges these before it has heard of any address or service.
             (Peer::New, Why::ClashingAgent) if self.ended_ns() < self.fleet.view_began_ns()[0] => Some(of_any_host),
             (Peer::Front, _) => {

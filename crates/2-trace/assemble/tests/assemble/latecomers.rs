@@ -345,6 +345,22 @@ fn report_without_a_clashing_agent(worker_id: &mut Assembler, since_ns: i64, sec
     worker_id.accept(&[&linked]);
 }
 
+/// Host 2 is well known for other work. The address leads to host 3, and to machines with no agent.
+#[test]
+fn a_silent_clashing_agent_may_be_behind_a_virtual_ip_whatever_the_others_run() {
+    let way = |number| if number == 1100 { (1, None) } else { [(2, None), (3, Some(3))][number as usize % 2] };
+    let mut fragments = through_virtual_ip(30, way);
+    let of_users = |second: u32| call(5000 + second, 250, 2, 1000 * i64::from(second), 1000 * i64::from(second) + 5)[1];
+    fragments.extend((0..30).map(|second| request(Span { method: "GET /other".into(), ..of_users(second) }, &[])));
+    let inputs = shipped(fragments, |progress| {
+        let (instance, until_ns) = (Some(Instance::named("h2", "", "")), progress.watermark_ns);
+        let hole = Uncovered { lapse: Lapse::Missing, instance, ..Uncovered::declared(at_ns(20), until_ns) };
+        progress.uncovered.extend((progress.host == host_name(2) && until_ns > at_ns(20)).then_some(hole));
+        true
+    });
+    assert_eq!(outline(&[trace_of(&assemble_inputs(inputs), 2200).clone()]), ["2200 peer_unproven"]);
+}
+
 #[test]
 fn a_clashing_agents_last_call_is_not_denied_because_the_others_clock_is_a_little_behind() {
     let [_, server] = call(1, 2, 2, 4500, 4501);
