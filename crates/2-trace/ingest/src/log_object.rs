@@ -226,12 +226,12 @@ fn arrival(
     (Arrival { host, stream, report, batches, backlog_since_ns, position, left_out, recalled, finished }, sightings)
 }
 
-/// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.
 fn run_began_by_ns(batch: &Batch) -> Option<i64> {
     let (coverage, anchor) = (batch.coverage.as_ref().filter(|it| it.from_ns == it.began_ns)?, batch.anchor?);
     Some(coverage.began_ns.saturating_sub(anchor.offset_ns).saturating_add(anchor.uncertainty_ns.max(0)))
 }
 
+/// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.
 fn examine(
     encoded: &EncodedBatch,
     host: Name,
