@@ -47,6 +47,9 @@ pub(crate) struct Losses {
     holes: Vec<CaptureGap>,
     /// The stream of the last batch that was taken, and how far that reached.
     reached: Option<Reached>,
+    /// The first stream that greeted, and when, while no batch has been taken.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    greeted: Option<Reached>,
     /// As in a [`Left`], with that batch's stream.
     uncertainty_ns: Option<(StreamId, i64)>,
     /// Batches are missing after that.
@@ -123,6 +126,10 @@ impl Losses {
     /// For a batch that is no repeat. Between two streams nothing was captured, or a spool was lost.
     pub(super) fn take(&mut self, stream: StreamId, is_branch: bool, batch: &BatchArrival, now_ns: i64) {
         let (until_ns, is_refused) = match batch.taken {
+            Taken::Greeting if !batch.is_parting() && self.reached.is_none() && self.aside.is_none() => {
+                self.greeted.get_or_insert((stream, batch.cluster_cut_ns().min(now_ns)));
+                return;
+            }
             Taken::Greeting if !batch.is_parting() || !self.has_hole && self.last_stream() == Some(stream) => return,
             Taken::Greeting => (batch.cluster_cut_ns().min(now_ns), false),
             Taken::Stored { watermark_ns, .. } => (watermark_ns.min(now_ns), false),
@@ -137,7 +144,7 @@ impl Losses {
                 Some((_, backlog_ns)) => self.note(backlog_ns, until_ns),
                 None => self.undated_until_ns = Some(until_ns),
             }
-            return;
+            return self.follow_greeting(stream, batch, until_ns);
         };
         let is_full = self.left.len() >= LEFT_MAX;
         self.give_up_left(|it| {
@@ -168,6 +175,16 @@ impl Losses {
         {
             // The hole may only have seemed to end, with batches that a reverted machine dated at its snapshot.
             self.note(hole_ns, until_ns);
+        }
+    }
+
+    /// For the host's first batch. An earlier stream that has only greeted may have lost its spool. Agents that begin
+    /// together are several under one name.
+    fn follow_greeting(&mut self, stream: StreamId, batch: &BatchArrival, until_ns: i64) {
+        let Some((earlier, reached_ns)) = self.greeted.take().filter(|_| self.aside.is_none()) else { return };
+        let began_together = batch.run_began_by_ns.is_some_and(|ns| ns < reached_ns.saturating_add(CLOCK_SLACK_NS));
+        if earlier != stream && reached_ns < until_ns && !began_together {
+            self.left.push(Left { stream: earlier, reached_ns, followed_ns: until_ns, uncertainty_ns: None });
         }
     }
 

@@ -183,6 +183,23 @@ fn a_drop_before_any_watermark_reaches_back_to_the_hosts_greeting() {
     assert_eq!(seconds(&host_states.host_state("h").loss_periods()), [[1001, 1038]]);
 }
 
+#[test]
+fn a_stream_that_only_greeted_leaves_a_period_if_a_later_run_has_the_hosts_first_batch() {
+    for (stream, began_by_s, expected) in [(2, 8.0, vec![[1001, 1009]]), (2, 1.2, vec![]), (1, 8.0, vec![])] {
+        let (mut host_states, mut greeting) = (HostStates::of_all(), arrival("h", 1, 0..0));
+        greeting.batches.push(BatchArrival::new(0, 0, at(1.0).time_ns, Taken::Greeting));
+        host_states.enter(log_object(), at(1.0), Some(vec![greeting]));
+        host_states = host_states.through_checkpoint();
+        let (mut first, watermark_ns) = (arrival("h", stream, 0..1), at(9.0).time_ns);
+        first.batches[0] = BatchArrival {
+            run_began_by_ns: Some(at(began_by_s).time_ns),
+            ..BatchArrival::new(u64::from(stream == 1), 10, watermark_ns, Taken::Stored { bytes: 0..1, watermark_ns })
+        };
+        host_states.enter(log_object(), at(9.0), Some(vec![first]));
+        assert_eq!(seconds(&host_states.host_state("h").loss_periods()), expected, "{stream} {began_by_s}");
+    }
+}
+
 /// Ships a batch that its agent takes to have been cut at some second, and that comes at another.
 fn ship_at(host_states: &mut HostStates, number: u64, cut_s: f64, at_s: f64) {
     let (mut shipped, watermark_ns) = (arrival("h", 1, number..number + 1), at(cut_s).time_ns);
