@@ -58,3 +58,29 @@ Eight late ends (K264) were traced. In one, requests that hung in another servic
 | 2201371, 2200042 | Requests hang in the culprit or on the way to it |
 | 2301604 | The incident has no figure of its culprit's own, and another's faint rest harms its entry |
 | 2100199 | Steady errors were few by chance before it |
+
+## Two older wrong answers
+
+New scenes found two more, which the earlier code gives too. Each was one overview, and no incident.
+
+| Seeds | Cause, traced | Change |
+| --- | --- | --- |
+| 3200819, 3201064 | In a breaker's first 3 s, five or seven failures had no onset. With no baseline no call was missing, so the caller was sure by default | The fallback: new failures with no onset are never surely those of a service that calls others. Asking whether its calls fell would be noise among so few |
+| 3301062, a healthy scene | Five requests of a route that takes 2 s were overdue at once. Four standard deviations bound no count whose mean is under one | A few that are no older than some always were get a hedge |
+
+## Evidence
+
+| Scenes | Build | Sure and wrong | Calm during harm, early ends, wrong incidents | Late ends | Healthy and calm | Sure during harm |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,000 from 3100000 | Before | 0 | 0 | 1 of 1,731 | 18,804 of 18,864 | 58.7% |
+| 2,000 from 3200000 | With the paging and the proof | 2 | 0 | 3 of 1,794 | 18,242 of 18,288 | 64.4% |
+| 2,000 from 3300000 | And the fallback | 1 | 0 | 4 of 1,740 | 19,260 of 19,296 | 63.9% |
+
+So late ends are no fewer, and about one scene in 2,000 still finds a sure wrong overview.
+
+The simulated shop's incident was declared after 6.2, 7.0 and 8.1 s. In 17 phases at a load average of about 150, Alertmanager paged after 5.6 to 10.8 s.
+The shop's 11 hedged incidents were staged again. The proof makes three of the six that fail before they call sure, which would leave 8 hedges in 42, against an aim of 7. The other 31 were not staged again.
+
+The rest ran before the two last changes, in a test build on four cores at a load average of about 150.
+With a node drained every 3 s of `production`'s incident, all 744 sampled first failures of five seeds named the right service, and each run had just the right incident. Four of them failed other limits of the benchmark, with linking up to 27 s behind.
+Two had under 90% of their busy instances' links, and one of those two had on one node too. The worst day passed on four nodes at a scale of 0.02, with one incident, for `ledger-db`.

@@ -102,6 +102,14 @@ impl Series {
         counts.into_iter().find(|&(open, usually)| open > by_chance(usually)).map(|it| it.0)
     }
 
+    /// Whether some of its spans have always been overdue, and none that is now has outlasted those.
+    pub fn are_held_no_longer_than_ever(&self, timeline: &Timeline) -> bool {
+        let usual = self.over(self.sound_steps(timeline));
+        let longest_seconds = tail_from_ns(usual.tail_classes()) / SECOND_NS as f64;
+        let oldest_seconds = self.overdue.iter().map(|it| it.age_seconds).reduce(f64::max);
+        usual.in_tail(overdue_class()) >= FEW && oldest_seconds.is_some_and(|it| it <= longest_seconds)
+    }
+
     /// How many are overdue now.
     pub fn held(&self) -> f64 {
         self.overdue.iter().map(|it| it.count).sum()

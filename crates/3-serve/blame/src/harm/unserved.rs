@@ -53,7 +53,11 @@ impl Case<'_> {
         let (amount, &(method, _, contrast)) = (open.iter().map(|it| it.1).sum(), largest(&open, |it| it.1)?);
         // Of a great many requests, some are always slow.
         let per_second = flow.per(|it| it.spans, &timeline.seconds).over(timeline.recent()).rate();
-        let accused = Culprit::new(Party::Service(service), Fault::Hangs, method);
+        let mut accused = Culprit::new(Party::Service(service), Fault::Hangs, method);
+        // A few long requests come together by chance.
+        if amount < MANY && flow.method(method).is_some_and(|it| it.are_held_no_longer_than_ever(timeline)) {
+            accused.doubt(Doubt::HeavierMix);
+        }
         let symptom = if topic(method, Exchange::Process).is_some() { Symptom::Backlog } else { Symptom::Hanging };
         (amount >= SEVERAL.max(SLIGHT * per_second))
             .then(|| self.harm(symptom, amount, contrast, accused, Complaint::Time(0.0)))

@@ -367,6 +367,11 @@ async fn nor_do_a_breakers_first_failures_that_are_too_few_to_have_an_onset() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_few_long_requests_that_come_together_are_not_surely_a_hang() {
+    assert_none("sure and wrong", &[3_301_062]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_optional_callees_failures_are_not_surely_why_requests_fail_at_the_next_ones_breaker() {
     assert_none("sure and wrong", &[931_139]).await;
 }
