@@ -158,3 +158,12 @@ A seed costs about 8 CPU seconds on a loaded machine. Each hundred has 36 with f
 | 55,530,151 | One of three agents under a name was 4.8 s late from its start, and the others seemed to report for it. Its calls through a NAT passed as users'. So did calls to its own address: one that was given up, and others in the moment between its first batch and its linker's progress | The spans of the 7.2 s after such a greeting wait until their deadlines. An agent that is later still is only noted behind a NAT, as before. The first form kept only a name's last greeting, which the others' changing addresses moved past the first calls. `a_clashing_agent_that_has_only_just_greeted_is_waited_for_behind_a_virtual_ip` and the two beside it |
 | 55,530,403 | One of two agents under a name was cut off, and then served its first calls, behind a NAT. Its hole counted only for the services that the name was known to run | Behind such an address it counts as a silent host's does. `a_silent_clashing_agent_may_be_behind_a_virtual_ip_whatever_the_others_run` |
 | 550,323 | An agent 30 s late lost its spool with its first batches in it. Its stream had only greeted, so no period lay between that and the next | A greeting counts as a stream's end, unless the next run began within a second of it, as agents under one name do. `a_stream_that_only_greeted_leaves_a_period_if_a_later_run_has_the_hosts_first_batch` |
+
+Each run had the fixes that the ones before it had called for.
+
+| Seeds of each family from | Run | Failed |
+| --- | --- | --- |
+| 510,000, on `0bbdc486` | 1,083 | 5,510,263, 5,510,405 and 55,510,102 |
+| 520,000 | 423 | None |
+| 530,000 | 1,171 | 530,225, 530,402, 5,530,117, 55,530,151 and 55,530,403 |
+| 540,000 | 281 | 5,540,037 and 5,540,131 |
