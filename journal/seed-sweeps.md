@@ -167,3 +167,4 @@ Each run had the fixes that the ones before it had called for.
 | 520,000 | 423 | None |
 | 530,000 | 1,171 | 530,225, 530,402, 5,530,117, 55,530,151 and 55,530,403 |
 | 540,000 | 281 | 5,540,037 and 5,540,131 |
+| 550,000 | 1,725 | 550,323, and nine recoveries whose spans were stored under other ids, after `34347a43` salted more of them. Two of those are **open:** 95,550,400 and 95,550,751 |
