@@ -26,3 +26,6 @@ Of 60 runs of its scenario with other delays, 2 misdated a trace without the fix
 
 Seed 5,510,405 looked the same and had right clocks on every worker. An agent dropped 20 s of batches, in which its clock was set back by 20 s. The matcher knew a step only by a watermark that goes back, so it kept its calls.
 A long request of the new clock then took them, and their callees' clocks outvoted the root's. The matcher now decides all that it holds when the anchors show a step back across a gap.
+
+Reading then showed the same flaw in dating. If the watermarks on both sides of the gap lay under a second apart, the jump passed for a leap of cluster time, and no former clock was kept.
+A batch names the watermark that it follows on from, which now tells the two apart.

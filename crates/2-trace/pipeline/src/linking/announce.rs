@@ -220,7 +220,7 @@ impl Announcement {
         if is_read_again && self.known_clocks.is_former(end.anchor) {
             self.former_clocks = self.known_clocks.to_tell(end.anchor);
         } else if let Some((old, new)) = self.before.and_then(dated).zip(dated(end))
-            && has_clock_jumped(old, new)
+            && has_clock_jumped(old, new, batch.coverage.as_ref().map(|coverage| coverage.from_ns))
         {
             self.former_clocks.push(FormerClock { until_ordinal: first_ordinal, offset_ns: old.1.offset_ns });
         }
