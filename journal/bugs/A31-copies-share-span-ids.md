@@ -24,6 +24,7 @@ A stream inherits the salted times of the one before when that one's parting com
 
 | Option | Outcome |
 | --- | --- |
+| Take a stream for a copy's if the cluster has batches that its agent calls unsent | It landed, and was wrong. After a write-off, lone agents met that test in seeds 95,550,000 and 95,550,150, and 1,700 spans changed their ids in each. Only a batch in the parting's place or beyond now counts |
 | Salt the start of every stream that overtakes | On paper. It needs no detection, but changes ids and costs evidence in every ordinary catch-up |
 | The agent draws new ids as it rolls over | On paper. The spans of the batch that it rolls over with have theirs already |
 

@@ -222,7 +222,8 @@ impl DedupCandidates {
     }
 
     /// The same, ahead of the ended stream's last batches. If the cluster has any that this machine never sent, it is a copy.
-    /// Returns whether this batch is the first to show that.
+    /// Returns whether this batch is the first to prove that. After a write-off the account can be further than a
+    /// lone agent's word, so only a batch in the parting's place does.
     pub(super) fn note_overtaking(
         &mut self,
         backlog: Overtaken,
@@ -240,7 +241,7 @@ impl DedupCandidates {
         }
         let shipped = backlog.parting.filter(|it| account.next_number(ended) > it.first_unsent);
         shipped.into_iter().for_each(|parting| self.add_fork(succession.wide_fork(parting)));
-        has_rival || shipped.is_some()
+        has_rival || account.next_number(ended) > backlog.last_number
     }
 
     /// The stream that follows this parting, and their common cut on the host's clock.
