@@ -29,3 +29,8 @@ A long request of the new clock then took them, and their callees' clocks outvot
 
 Reading then showed the same flaw in dating. If the watermarks on both sides of the gap lay under a second apart, the jump passed for a leap of cluster time, and no former clock was kept.
 A batch names the watermark that it follows on from, which now tells the two apart.
+
+## A loose anchor
+
+In seed 5,540,131 a host rebooted, and its first answer came from a paused node. That anchor was off by 1.2 s and said so, yet it replaced one that was good to a few milliseconds, and dated older spans too.
+The earlier offset now dates spans while loose anchors allow it. If the clock was in fact set by less than their uncertainty, the error can be twice as large as before. Watermarks still go by the loose anchor.

@@ -60,6 +60,8 @@ struct Clock {
     former: Vec<FormerClock>,
     /// The offset that still dates its later spans, while the anchors that are heard are from before a jump.
     held_ns: Option<i64>,
+    /// Its offset before its anchors became loose, while they allow that and no call has placed it.
+    before_loose_ns: Option<i64>,
     uncertainty_ns: i64,
     /// How far its whole group may be off, if loose anchors have placed that.
     group_error_ns: i64,
@@ -169,7 +171,7 @@ impl Clocks {
     pub(crate) fn offset_of(&self, host: Name, span: &Span) -> i64 {
         let Some(clock) = self.clocks.get(host) else { return 0 };
         let former = clock.former.iter().find(|former| span.ordinal < former.until_ordinal);
-        let earlier_ns = former.map(|former| former.offset_ns).or(clock.held_ns);
+        let earlier_ns = former.map(|former| former.offset_ns).or(clock.held_ns).or(clock.before_loose_ns);
         earlier_ns.map_or_else(|| clock.offset_ns(span.start_ns), |offset_ns| offset_ns / 1000 * 1000)
     }
 
@@ -260,6 +262,10 @@ impl Clocks {
         if std::mem::take(&mut clock.has_new_former) {
             clock.note_former_leaps(anchor, now_ns);
         }
+        let is_loose = |anchor: ClockAnchor| anchor.uncertainty_ns > LOOSE_ANCHOR_NS;
+        let is_allowed = |offset_ns: &i64| offset_ns.abs_diff(anchor.offset_ns) <= anchor.uncertainty_ns as u64;
+        let tight_ns = clock.anchor.filter(|&old| !is_loose(old)).map(|_| clock.offset_ns).or(clock.before_loose_ns);
+        clock.before_loose_ns = tight_ns.filter(|ns| is_loose(anchor) && clock.group.is_none() && is_allowed(ns));
         if let Some(old) = clock.anchor.replace(anchor).filter(|&old| anchor.has_jumped_from(old)) {
             if is_leap(old.offset_ns, anchor.offset_ns) {
                 clock.note_leap(old.offset_ns, now_ns);
@@ -347,7 +353,7 @@ impl Clocks {
             for member in group {
                 let clock = self.clocks.get_or_default(member.host);
                 clock.set(member.offset_ns.saturating_add(shift_ns), member.uncertainty_ns, now_ns);
-                (clock.group, clock.group_error_ns) = (Some(number), error_ns);
+                (clock.group, clock.group_error_ns, clock.before_loose_ns) = (Some(number), error_ns, None);
                 clock.measure_drift();
             }
         }
@@ -468,6 +474,19 @@ mod tests {
         assert_eq!(hosts.map(|host| clocks.offset_ns(host, 0)), [60 * SECOND_NS, 0]);
         let at_latest_s = |host_s| clocks.correct_at_latest(hosts[0], host_s * SECOND_NS, 7 * SECOND_NS) / SECOND_NS;
         assert_eq!([4, 66].map(at_latest_s), [4, 6]);
+    }
+
+    /// As after a reboot, if the first answer comes from a node that was paused.
+    #[test]
+    fn a_loose_anchor_dates_spans_only_if_it_rules_the_tight_one_before_it_out() {
+        let (instance, mut clocks) = (reqpath_records::Instance::named("a", "web", "web"), Clocks::default());
+        let span = Span::new(reqpath_records::SpanId(1), instance, reqpath_records::Kind::Server, "GET /".into(), 0);
+        let dated_ms = [(32, 1), (-1204, 1244), (-1204, 1244), (-3000, 1244), (40, 1)].map(|(offset_ms, error_ms)| {
+            let [offset_ns, uncertainty_ns] = [offset_ms, error_ms].map(|ms| ms * MILLISECOND_NS);
+            clocks.anchor(instance.host(), ClockAnchor { offset_ns, uncertainty_ns }, 0);
+            clocks.offset_of(instance.host(), &span) / MILLISECOND_NS
+        });
+        assert_eq!(dated_ms, [32, 32, 32, -3000, 40]);
     }
 
     #[test]
