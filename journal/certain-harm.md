@@ -75,8 +75,10 @@ New scenes found two more, which the earlier code gives too. Each was one overvi
 | 2,000 from 3100000 | Before | 0 | 0 | 1 of 1,731 | 18,804 of 18,864 | 58.7% |
 | 2,000 from 3200000 | With the paging and the proof | 2 | 0 | 3 of 1,794 | 18,242 of 18,288 | 64.4% |
 | 2,000 from 3300000 | And the fallback | 1 | 0 | 4 of 1,740 | 19,260 of 19,296 | 63.9% |
+| 2,000 from 3400000 | And the hedge for open requests | 1 scene | 2 wrong incidents | 3 of 1,691 | 21,723 of 21,792 | 63.2% |
 
-So late ends are no fewer, and about one scene in 2,000 still finds a sure wrong overview.
+In seed 3401640 steady errors of 0.4% rose by chance, and only the hedge that the proof removes had covered that. The proof now needs 5% of requests to fail. No new scenes were run after that.
+Seed 3401536 fails on the earlier code too, and stays open. So late ends are no fewer, and about one scene in 1,600 still finds a sure wrong answer.
 
 The simulated shop's incident was declared after 6.2, 7.0 and 8.1 s. In 17 phases at a load average of about 150, Alertmanager paged after 5.6 to 10.8 s.
 The shop's 11 hedged incidents were staged again. The proof makes three of the six that fail before they call sure, which would leave 8 hedges in 42, against an aim of 7. The other 31 were not staged again.

@@ -89,7 +89,9 @@ impl Inquiry<'_> {
             let per_second = stopped.map(|counts| before.sum(counts)).sum::<f64>() / timeline.length(before);
             Some(per_second * timeline.length(self.contrast.hot) < (1.0 - SURE_FROM) * failures)
         };
-        later.sum(&timeline.seconds) >= SETTLED_SECONDS
+        // A fainter rise may be chance, and the calls that it lacks say nothing.
+        failures >= SLIGHT * self.contrast.hot.sum(&self.load_of(edge.caller))
+            && later.sum(&timeline.seconds) >= SETTLED_SECONDS
             && ((before | timeline.recent().after(last_calm)) - alibis.whole).is_empty()
             && [before, later].iter().all(|&steps| edge.flow.over(steps).well() >= SEVERAL)
             && edge.flow.work().all(goes_on)

@@ -372,6 +372,17 @@ async fn a_few_long_requests_that_come_together_are_not_surely_a_hang() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn good_calls_do_not_make_a_chance_rise_of_steady_errors_sure() {
+    assert_none("sure and wrong", &[3_401_640]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "wrong incidents")]
+async fn known_issue_a_dead_cache_gets_no_sure_incident_for_its_callers_failures_on_a_thin_route() {
+    assert_none("wrong incidents", &[3_401_536]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_optional_callees_failures_are_not_surely_why_requests_fail_at_the_next_ones_breaker() {
     assert_none("sure and wrong", &[931_139]).await;
 }
