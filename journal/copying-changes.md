@@ -63,7 +63,9 @@ Three of six nodes now hold all copies of some log objects in 6 ways of 20, wher
 The fourth set puts a writer's log objects and checkpoints on just those nodes, so the tests stand as they were. They lean on that choice and on node 1's being the leader.
 
 Choosing the three by a log object's holders was tried first, and could only pause the leader too. Then an acknowledgement took 8.7 s, and two traces said `agent_late`.
-It also took 8.8 to 9.0 s on three seeds with the blobs taking turns as before, so that wait is older. It was not traced.
+It also took 8.8 to 9.0 s on three seeds with the blobs taking turns as before, so that wait is older.
+It was traced later. An agent asked three nodes at once, and if those were the paused ones it waited out their time limit of 4.5 s: in 9 of 16 runs. After a slow answer, as in an election, that limit doubles, which fits the 9 s but did not come again.
+An agent now asks more than half of the nodes, and first the one that answered last.
 
 Taking turns by a blob's number put every second blob on two sets only, once a series took the numbers between. Each round of turns now begins one set further on.
 

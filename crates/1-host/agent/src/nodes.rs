@@ -17,8 +17,8 @@ const PATIENCE_BYTES: f64 = 4e6;
 const RETRY_PATIENCE_DIVISOR: u32 = 3;
 /// Enough for a dead node, one that is off, and a sound one. It bounds what an agent adds to an overload.
 const REQUESTS_AT_ONCE: usize = 3;
-/// A cluster survives the loss of a zone, which holds up to one in this many of its nodes.
-const ZONES_MIN: usize = 3;
+/// A cluster survives the loss of a zone, which beside a witness holds up to one in this many of its nodes.
+const ZONES_MIN: usize = 2;
 /// Longer than the cluster takes to move a dead node's hosts, so an agent does not stall on it twice.
 const SHUN_MIN: Duration = Duration::from_secs(5);
 const SHUN_MAX: Duration = Duration::from_secs(120);
@@ -29,6 +29,8 @@ pub(crate) type Place = usize;
 pub(crate) struct Nodes {
     nodes: Vec<Node>,
     preferred: Place,
+    /// Until it has been asked again. The owner that it named may be lost already.
+    last_to_answer: Option<Place>,
     /// The nodes that have a request, oldest first.
     asked: Vec<Place>,
     /// Requests since the last answer.
@@ -48,7 +50,8 @@ impl Nodes {
         let node = |url: &String| Node { url: url.clone(), shunned_until: Instant::now(), next_shun: SHUN_MIN };
         let nodes: Vec<_> = urls.as_slice().iter().map(node).collect();
         let (preferred, asked) = (random.random_range(..nodes.len()), Vec::new());
-        Nodes { preferred, nodes, asked, attempts: 0, patience: PATIENCE_MIN, failures_in_a_row: 0 }
+        let (patience, last_to_answer) = (PATIENCE_MIN, None);
+        Nodes { preferred, last_to_answer, nodes, asked, attempts: 0, patience, failures_in_a_row: 0 }
     }
 
     pub fn url(&self, place: Place) -> &str {
@@ -66,14 +69,16 @@ impl Nodes {
         self.nodes.len().min(REQUESTS_AT_ONCE)
     }
 
-    /// Each further request goes to a random node, so that a dead node's agents spread evenly.
+    /// Each further request goes to the node that answered last, or else to a random one, so that a dead node's agents
+    /// spread evenly.
     pub fn ask_another(&mut self, random: &mut impl Rng) -> Place {
         if self.attempts > 0 {
             let in_turn = (1..=self.nodes.len()).map(|step| (self.preferred + step) % self.nodes.len());
             let mut free = in_turn.filter(|place| !self.asked.contains(place));
-            let usable = free.clone().filter(|&place| self.nodes[place].is_usable()).choose(random);
-            self.preferred = usable.or(free.next()).unwrap_or(self.preferred);
+            let usable = || free.clone().filter(|&place| self.nodes[place].is_usable()).choose(random);
+            self.preferred = self.last_to_answer.or_else(usable).or(free.next()).unwrap_or(self.preferred);
         }
+        self.last_to_answer.take_if(|place| *place == self.preferred);
         self.attempts += 1;
         self.asked.push(self.preferred);
         self.preferred
@@ -105,7 +110,7 @@ impl Nodes {
             self.nodes[overtaken].shun(true);
         }
         (self.attempts, self.failures_in_a_row, self.preferred) = (0, 0, place);
-        self.nodes[place].next_shun = SHUN_MIN;
+        (self.nodes[place].next_shun, self.last_to_answer) = (SHUN_MIN, Some(place));
         if let Some(Ok(owner_url)) = owner_url.filter(|&url| url != self.url(place)).map(parse_url) {
             let owner = self.nodes.iter().position(|node| node.url == owner_url && node.is_usable());
             self.preferred = owner.unwrap_or(place);
@@ -138,11 +143,25 @@ impl Node {
 
 #[test]
 fn more_nodes_are_asked_at_once_than_a_lost_zone_holds() {
-    for count in [1, 2, 3, 6, 9, 60] {
+    for count in [1usize, 2, 3, 6, 9, 60] {
         let urls = Vec::from_iter((0..count).map(|port| format!("http://127.0.0.1:{}", 1 + port))).join(",");
         let mut random = <rand::rngs::SmallRng as rand::SeedableRng>::seed_from_u64(1);
         let mut nodes = Nodes::new(&urls.parse().unwrap(), &mut random);
         let asked = std::iter::from_fn(|| nodes.can_ask_another().then(|| nodes.ask_another(&mut random)));
-        assert_eq!(std::collections::BTreeSet::from_iter(asked).len(), (count / 3 + 1).max(3).min(count));
+        assert_eq!(std::collections::BTreeSet::from_iter(asked).len(), (count.div_ceil(2) + 1).max(3).min(count));
+    }
+}
+
+/// An election makes an answer slow, and its agent patient. Three silent nodes would then hold it for three times as long.
+#[test]
+fn the_node_that_named_a_silent_owner_is_asked_next() {
+    let urls = Vec::from_iter((1..=6).map(|port| format!("http://127.0.0.1:{port}"))).join(",");
+    for seed in 0..20 {
+        let mut random = <rand::rngs::SmallRng as rand::SeedableRng>::seed_from_u64(seed);
+        let mut nodes = Nodes::new(&urls.parse().unwrap(), &mut random);
+        let [silent, sound] = [(); 2].map(|()| nodes.ask_another(&mut random));
+        let owner = (0..6).find(|place| ![silent, sound].contains(place)).unwrap();
+        nodes.answered(sound, PATIENCE_MIN, urls.split(',').nth(owner));
+        assert_eq!([(); 2].map(|()| nodes.ask_another(&mut random)), [owner, sound]);
     }
 }
