@@ -154,6 +154,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Zones and copy sets](zones.md)
 - [Two sites, a witness, and long ways that lose packets](two-sites.md)
 - [Staying inside a limit of memory](memory-limit.md)
+- [A backlog that does not fit in memory](split-periods.md)
 - [Founding by an order, and trusting a disk](founding.md)
 - [Backing up a running cluster](backup.md)
 - [Upgrading one node at a time](rolling-upgrade.md)

@@ -26,3 +26,17 @@ These are release builds of `297947ff`, three nodes each, on a shared 32-core ma
 
 The caches may explain that, but no heap was sampled. The lag reached 10 to 30 s several times in the second hour, when compilers shared the core.
 A first try with pods that live 108 s, at three times the speed, filled the core at 1,800 spans a second, with a flat profile.
+
+## Traced later
+
+These are builds of `0bbdc486`, on the same machine with a load of 100 to 190.
+
+**The soak's growth is the caches.** In a sampled heap, digests and pages of segments were what grew on a node that nobody asked: about 65 MiB in 13 minutes. They may take 512 MiB, and entries of deleted segments leave only when that is full.
+With `memory = "640MiB"` they get 53 MiB. Over 93 minutes at twice the clock's speed, the two other nodes then stayed between 202 and 306 MiB with no trend. The node that was asked had 205 to 322 MiB in the first 40 minutes, and 267 to 374 after them, with no trend there.
+Its core was full and the lag reached 78 s, so this does not show flat query times.
+
+**Twice the capacity** loses its work at the edges of skips. One live window stayed open throughout, and in each 10 s almost nothing was sealed for 3 to 4 s. Two runs at 138,000 spans a second sealed 17,000 to 63,000, where the drain sealed up to 83,000.
+[The simulation](skipping.md) has free storing, and still gets only 35 to 37 of a possible 50%, which is 72% of the capacity. So 90% needs edges of under half a second of traffic, which is two batches, or a present that is seen only every 30 s. Nothing was changed.
+At 188,000 spans a second, the live pipeline sealed next to nothing for its first 20 s.
+
+**2,400 agents are still not judged.** The generator filled its one core with their connections, while the three nodes used half of their two. All 911,421 spans were sealed once, and the nodes took up to 746 MiB with no limit.

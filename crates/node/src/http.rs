@@ -58,6 +58,7 @@ pub async fn serve(mut config: Config, founding: Founding, kubernetes: Option<(A
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
     let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
     let mut server = Server::bind(&config.listen, keys.clone()).await?;
+    server.memory = LocalMachine.memory();
     server.log = config.access_log.clone().map(AccessLog::open).transpose().context("cannot open `access_log`")?;
     let keys = match keys {
         Some(keys) => KeySource::Credentials(keys),

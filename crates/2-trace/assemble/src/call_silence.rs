@@ -235,7 +235,8 @@ impl CallSilences {
                 let watch =
                     watches.of_mut(held.idle_period.instance).iter_mut().find(|watch| watch.is_of(held.idle_period));
                 let lacks_calls = watch.as_ref().is_some_and(|watch| watch.shows_waiting())
-                    || fleet.unreported.touches(host, held.from_ns, held.until_ns);
+                    || fleet.unreported.touches(host, held.from_ns, held.until_ns)
+                    || fleet.splits.touch((held.from_ns, held.until_ns));
                 if !lacks_calls
                     && held.until_ns >= noticed_ns
                     && !fleet.has_passed(held.until_ns.saturating_add(WAIT_NS))

@@ -74,21 +74,17 @@ impl<'a> LoneSpan<'a> {
     /// only for that, and nothing that is known of their routes could decide them sooner.
     pub fn wait_for_owner_ns(span: &'a Side, fragment_end_ns: i64, fleet: &'a Fleet) -> Option<i64> {
         let host = fleet.peer_owner(span).filter(|_| fleet.is_repaired)?;
-        let (key, peer, owner) = (RouteKey::of(span), Peer::Host(host), Some(host));
-        let lone = LoneSpan {
-            span,
-            fleet,
-            key,
-            route: None,
-            peer,
-            owner,
-            is_connected: false,
-            fragment_end_ns,
-            times_ns: OnceCell::new(),
-        };
+        let lone = LoneSpan { peer: Peer::Host(host), owner: Some(host), ..Self::bare(span, fragment_end_ns, fleet) };
         let (behind_ns, _) = lone.named_behind().next()?;
         let is_plain = !(fleet.routes.is_front(peer_of(span)) || span.is_one_sided() || lone.is_left_out());
         is_plain.then_some(behind_ns.min(RECHECK_NS_MAX))
+    }
+
+    /// With nothing looked up, for what only its times decide.
+    #[inline]
+    pub fn bare(span: &'a Side, fragment_end_ns: i64, fleet: &'a Fleet) -> Self {
+        let (key, peer, times_ns) = (RouteKey::of(span), Peer::New, OnceCell::new());
+        LoneSpan { span, fleet, key, route: None, peer, owner: None, is_connected: false, fragment_end_ns, times_ns }
     }
 
     pub fn new(span: &'a Side, fragment_end_ns: i64, fleet: &'a Fleet) -> Self {
@@ -140,6 +136,9 @@ impl<'a> LoneSpan<'a> {
         if self.is_left_out() {
             return Some(Edge::Broken(Gap::SealedApart));
         }
+        if self.is_split() {
+            return Some(self.without_waiting());
+        }
         let can_wait = !past_deadline || self.awaits_backlog();
         let survey = &self.fleet.coverage.survey;
         let unnamed_reported_ns = match self.peer {
@@ -178,6 +177,28 @@ impl<'a> LoneSpan<'a> {
             Edge::Pending(_) | Edge::Elsewhere => false,
         };
         Some(if is_premature { Edge::Pending(RECHECK_NS) } else { edge })
+    }
+
+    /// Its other side may have been forgotten, or be yet to come. So it goes by what was known of its peer before.
+    fn without_waiting(&self) -> Edge {
+        match self.peer {
+            Peer::Unmonitored => Edge::Outside,
+            Peer::Proven(_) if self.owner.is_none() && !self.renews_proof() => Edge::Outside,
+            Peer::Host(_) => Edge::Broken(Gap::apart(self.span.kind)),
+            Peer::Front if self.expects_agent() => Edge::Broken(Gap::apart(self.span.kind)),
+            _ => Edge::Broken(Gap::PeerUnproven(None)),
+        }
+    }
+
+    #[inline]
+    pub fn is_split(&self) -> bool {
+        self.fleet.splits.are_near(self.fragment_end_ns) && self.fleet.splits.touch(self.period_ns())
+    }
+
+    /// Whether its other side [is split](Self::is_split) too, if there is one.
+    #[inline]
+    pub fn can_be_forgotten(&self) -> bool {
+        self.fleet.splits.are_near(self.fragment_end_ns) && self.fleet.splits.contain(self.period_ns())
     }
 
     /// How far all hosts must report however well its clock gets known, if a span that is pending waits for nothing but that or a proof of its connection.
@@ -339,11 +360,7 @@ impl<'a> LoneSpan<'a> {
     /// Every host that could hold the other side has reported past it.
     fn covered(&self, can_wait: bool) -> Edge {
         let is_call = self.span.kind == Kind::Client;
-        let apart = || match self.lossy_peer() {
-            Some(host) => Gap::AgentDropped(host),
-            None if is_call => Gap::SealedApart,
-            None => Gap::CallerApart,
-        };
+        let apart = || self.lossy_peer().map_or(Gap::apart(self.span.kind), Gap::AgentDropped);
         let gap = match self.owner {
             _ if self.could_not_be_joined() => Gap::AmbiguousJoin,
             _ if let Some(host) = self.renumbered_peer() => Gap::Renumbered(host),
@@ -671,7 +688,7 @@ impl<'a> LoneSpan<'a> {
     }
 
     fn would_have_met(&self) -> bool {
-        self.has_other_side() && !self.is_left_out() && self.is_due() && !self.is_too_late()
+        self.has_other_side() && !self.is_left_out() && !self.is_split() && self.is_due() && !self.is_too_late()
     }
 
     /// The host that sent this request and has reported past it. It may be asked many times.
@@ -697,7 +714,8 @@ impl<'a> LoneSpan<'a> {
 
     /// Whether its address may yet turn out to be partly monitored, if other calls meet nobody there too.
     pub fn is_first_miss(&self, edge: Edge) -> bool {
-        edge == Edge::Broken(Gap::PeerUnproven(None)) && self.route.is_some_and(|route| !route.always_joined)
+        let may_learn = || self.route.is_some_and(|route| !route.always_joined) && !self.is_split();
+        edge == Edge::Broken(Gap::PeerUnproven(None)) && may_learn()
     }
 
     /// What its route should learn. A miss says nothing of an address while some host does not vouch for its time.
@@ -705,7 +723,7 @@ impl<'a> LoneSpan<'a> {
         let proven_ns = match edge {
             _ if !self.has_other_side() || self.peer == Peer::Unmonitored => return None,
             _ if matches!(self.peer, Peer::Host(_)) && !self.may_be_forwarded() => return None,
-            _ if self.would_be_alone_anyway() => return None,
+            _ if self.would_be_alone_anyway() || edge != Edge::Outside && self.is_split() => return None,
             Edge::Broken(_) if self.may_be_at_a_clashing_agent() => return None,
             Edge::Outside => (self.is_proof_news() && !self.may_have_been_lost()).then(|| self.proven_ns()),
             // Or a route with both kinds of peer would learn from its joins alone for as long as any host is late.

@@ -106,6 +106,11 @@ impl Losses {
         let mut released = Vec::new();
         self.held.retain_mut(|&mut Held { home, instance, calls, ref mut passed_ns }| {
             let host = instance.host();
+            if fleet.splits.touch((calls.from_ns, calls.until_ns)) {
+                // No callee of then shows that its call was lost.
+                released.push((home, Some(host)));
+                return false;
+            }
             let is_due = fleet.has_passed(calls.until_ns.saturating_add(WAIT_NS));
             let notice_ns = if is_due { NOTICE_NS / 2 } else { NOTICE_NS };
             if calls.until_ns.saturating_add(MARGIN_NS) < fleet.all_reported_ns() {

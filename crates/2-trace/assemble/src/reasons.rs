@@ -1,6 +1,6 @@
 //! Why a trace is incomplete, and the notes on what a complete one may lack. The API's `reasons.rs` has a sentence for each.
 
-use reqpath_records::{Blindness, Name, Reason};
+use reqpath_records::{Blindness, Kind, Name, Reason};
 
 use crate::coverage::{Coverage, GIVEN_UP_AFTER_NS};
 
@@ -49,6 +49,11 @@ pub(crate) enum Gap {
 }
 
 impl Gap {
+    /// For a span whose other side may be in another trace.
+    pub fn apart(kind: Kind) -> Gap {
+        if kind == Kind::Client { Gap::SealedApart } else { Gap::CallerApart }
+    }
+
     /// A request whose caller's agent is behind says also that it is the caller that it lacks.
     pub fn lacking_caller(gap: Reason) -> Option<Reason> {
         match gap.code.as_str() {

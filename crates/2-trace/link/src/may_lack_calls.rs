@@ -79,6 +79,11 @@ impl MayLackCalls {
         found
     }
 
+    /// For a request that is in a trace, and so will never be linked again.
+    pub fn forget(&mut self, request: SpanId) {
+        self.0.remove(&request);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -6,18 +6,20 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqpath_blobs::BUCKET;
 use reqpath_catalog::{Command, HEARTBEAT_INTERVAL, Heartbeat, Join, LEVEL, ProposeError, Rejection, Standing};
-use reqpath_platform::{NodeId, PressureGauge, StealGauge};
+use reqpath_platform::{NodeId, Pressure, PressureGauge, StealGauge};
 use reqpath_records::SECOND_NS;
 use tokio::time::Instant;
 
 use crate::Context;
 use crate::exchange::Exchange;
-use crate::pipeline::{Assembled, CurrentLease, Lease};
+use crate::pipeline::{Assembled, CurrentLease, Lease, Pipeline};
 
 const PROBE_LIMIT: Duration = Duration::from_millis(400);
 /// Copies of log objects go before fragments, so on full links a long lead of the agents would starve the sealing.
 const CONGESTED_LEAD_NS: i64 = 3 * SECOND_NS;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
+/// Waiting spans leave together, and gather at their roots' worker. So it must have room for several times its own.
+const FREE_BYTES_PER_WAITING_SPAN: u64 = 1536;
 
 /// What the last window was like.
 struct Load {
@@ -43,7 +45,7 @@ impl Load {
     }
 
     /// Gives the parts of a standing that tell of the load.
-    fn measure(&mut self, context: &Context) -> Standing {
+    fn measure(&mut self, context: &Context, main: &Pipeline) -> Standing {
         let (window, busy_times, machine) = (self.since.elapsed(), context.busy_times(), &context.platform.machine);
         if window >= LOAD_WINDOW {
             let busiest = busy_times.iter().zip(self.busy_times).map(|(&now, before)| now - before).max();
@@ -52,7 +54,14 @@ impl Load {
             (self.since, self.busy_times) = (Instant::now(), busy_times);
         }
         let Load { busy_percent, stolen_percent, .. } = *self;
-        Standing { busy_percent, stolen_percent, memory: self.pressure.note(machine.memory()), ..Standing::default() }
+        let (reading, Assembled { held_spans, stubs, .. }) = (machine.memory(), &*main.assembled.lock());
+        let memory = match self.pressure.note(reading, held_spans + stubs) {
+            _ if reading.is_tight() && *held_spans > reading.free_bytes() / FREE_BYTES_PER_WAITING_SPAN => {
+                Pressure::Exhausted
+            }
+            pressure => pressure,
+        };
+        Standing { busy_percent, stolen_percent, memory, ..Standing::default() }
     }
 }
 
@@ -69,7 +78,7 @@ pub(crate) async fn run(context: Arc<Context>, current: CurrentLease, address: S
             applied_index: applied.index,
             applied_ns: applied.time_ns,
             cannot_reach,
-            work: lease.map(|lease| standing(&lease, load.measure(&context))),
+            work: lease.map(|lease| standing(&lease, load.measure(&context, &lease.main))),
         };
         let outcome = context.catalog.propose(Command::Heartbeat(heartbeat)).await;
         // The controller must not take it for a node of the release that it ran before.

@@ -119,6 +119,11 @@ impl Pipelines {
         })
     }
 
+    /// The sides of calls that it keeps for their other sides.
+    pub fn stubs(&self) -> u64 {
+        self.lease.get().into_iter().flat_map(|lease| lease.pipelines()).map(|it| it.assembled.lock().stubs).sum()
+    }
+
     /// Since the process began: the spans that it took over unsealed with their hosts, and the stubs and fragments
     /// that it sent again.
     pub fn redone(&self) -> [u64; 2] {

@@ -16,6 +16,7 @@ use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use reqpath_catalog::{Backlog, HostPartition, Pacing};
+use reqpath_platform::Pressure;
 use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
 use tokio::time::{Instant, timeout};
 
@@ -55,6 +56,7 @@ struct Others {
     skipped_ns: i64,
     /// If every worker knows of them. Any other's assembler would take what is skipped for absent.
     agreed_skips_ns: Option<Vec<Range<i64>>>,
+    only_ns: Option<Vec<Range<i64>>>,
 }
 
 impl Others {
@@ -75,6 +77,7 @@ impl Others {
             Others {
                 skipped_ns,
                 agreed_skips_ns: skips_ns.filter(|_| knowing == state.roster.working().count()).map(<[_]>::to_vec),
+                only_ns: state.must_split().then(|| state.splits_ns().to_vec()),
                 median_ns: state.median_ns(pipeline.live_window),
                 shipped_ns: pacings.clone().filter_map(|(_, pacing)| pacing.shipped_ns).max(),
                 fronts_ns: pacings
@@ -132,10 +135,12 @@ pub(crate) async fn run(pipeline: Arc<Pipeline>) -> Result<()> {
         let pacing = Pacing { front_ns, skipped_ns: others.skipped_ns, ..pacing };
         let fronts_ns = fronts_ns(&pacing).chain(others.fronts_ns.iter().copied()).collect();
         let spans_per_s = host_states.hosts.values().map(|host_state| host_state.work.pace.spans_per_s()).sum();
-        let grant = credit.grant(pipeline.held_spans(), spans_per_s, fronts_ns, now);
+        let mut grant = credit.grant(pipeline.held_spans(), spans_per_s, fronts_ns, now);
+        grant.only_ns = others.only_ns;
         // Each task first reads its batches, so a few more than the cores keep those busy.
         let room = (pipeline.context.cores() * 3 / 2 + 1).saturating_sub(running.len());
-        let tasks = choose(&pipeline, host_states, &mut hurry, &grant, &skips_ns, room);
+        let taken = credit.taken(|| host_states.hosts.values().map(Host::linking_spans).sum(), now);
+        let tasks = choose(&pipeline, host_states, &mut hurry, (&grant, taken), &skips_ns, room);
         running.extend(tasks.into_iter().map(|jobs| job::run(&pipeline.context, jobs)));
         let median_ns = others.median_ns.unwrap_or(if now.is_live_pipeline { now.slowest_ns } else { now.time_ns });
         let announcements = choose_announcements(&pipeline, host_states, &pacing, median_ns, now);
@@ -157,7 +162,7 @@ fn moment(pipeline: &Pipeline, others: &Others) -> Moment {
     let (catalog, is_live_pipeline) = (&pipeline.context.catalog, pipeline.live_window.is_some());
     let agreed_ns = if is_live_pipeline { i64::MIN } else { catalog.read(|state| state.roster.linked_ns()) };
     let (slowest_ns, stuck_after) = (pipeline.assembled.lock().slowest_ns.max(agreed_ns), pipeline.stuck_after());
-    let is_short_of_memory = catalog.read(|state| state.memory_pressure() > reqpath_platform::Pressure::None);
+    let is_short_of_memory = catalog.read(|state| state.memory_pressure() > Pressure::None);
     let (time_ns, flow) = (catalog.now_ns(), pipeline.flow.lock());
     Moment {
         instant: Instant::now(),
@@ -217,7 +222,7 @@ fn choose(
     pipeline: &Pipeline,
     host_states: &mut HostStates,
     hurry: &mut Hurry,
-    grant: &Grant,
+    (grant, taken): (&Grant, &mut u64),
     skips_ns: &[Range<i64>],
     room: usize,
 ) -> Vec<Vec<Job>> {
@@ -238,13 +243,18 @@ fn choose(
         let (position_ns, next) = (host_state.position_ns(), host_state.unlinked.front());
         let is_at_fault =
             host_state.work.pace.is_hot() || host_state.came_late() && !next.is_some_and(backlog::is_of_late_agent);
-        (is_at_fault && position_ns < now.slowest_ns - WINDOW_NS, next.map_or(position_ns, Stored::reach_ns), **host)
+        let (is_last, reach_ns) = (is_at_fault && position_ns < now.slowest_ns - WINDOW_NS, next.map(Stored::reach_ns));
+        // One that frees memory goes first, or every host would hold a step before any is flushed.
+        (!host_state.must_free_memory(now), is_last, reach_ns.unwrap_or(position_ns), **host)
     });
     let mut waits_ns = Vec::from_iter(due.iter().map(|(_, host_state)| host_state.waited_ns()));
     waits_ns.sort_unstable();
     let effort_max = hurry.effort_max(now.instant, pipeline.context.busy_times()[0], &waits_ns, cores);
     let (mut tasks, mut spans) = (Vec::<Vec<Job>>::new(), task_spans);
     for (&host, host_state) in due {
+        if *taken > now.room_to_take() {
+            break;
+        }
         let is_hot = host_state.work.pace.is_hot();
         if is_hot || spans >= task_spans || tasks.last().is_some_and(|jobs| jobs.len() >= TASK_HOSTS_MAX) {
             if tasks.len() == room {
@@ -253,13 +263,17 @@ fn choose(
             tasks.push(Vec::new());
             spans = if is_hot { task_spans } else { 0 };
         }
-        if host_state.must_free_memory(now) && pipeline.context.early_flushes.fetch_add(1, Relaxed) == 0 {
-            tracing::warn!("memory is nearly used up, so traces are split: give this node more, or add nodes");
+        if host_state.must_free_memory(now) {
+            // A flush first needs room for the fragments of all that the matcher holds, which is about a step.
+            *taken += host_state.work.pace.spans_per_s() as u64 / 2;
+            if pipeline.context.early_flushes.fetch_add(1, Relaxed) == 0 {
+                tracing::warn!("memory is nearly used up, so traces are split: give this node more, or add nodes");
+            }
         }
         let mut job = host_state.begin(host, grant, skips_ns, workers, is_leaving(host));
         job.effort = job.effort.min(effort_max);
         job.linker.spares = pipeline.spares.clone().map(|spares| (host, spares));
-        spans += job.spans();
+        (spans, *taken) = (spans + job.spans(), *taken + job.spans());
         tasks.last_mut().expect("one was added").push(job);
     }
     tasks
@@ -274,7 +288,9 @@ fn choose_announcements(
     now: Moment,
 ) -> Vec<Announcement> {
     let announced: u64 = host_states.hosts.values().map(|host_state| host_state.work.joined.spans()).sum();
-    if announced > WORKER_SPANS_MAX || pipeline.context.exchange.is_congested() || pipeline.sealing.is_backed_up() {
+    let mut room = now.room_to_hold();
+    let is_full = announced > WORKER_SPANS_MAX.min(room) || now.is_short_of_memory;
+    if is_full || pipeline.context.exchange.is_congested() || pipeline.sealing.is_backed_up() {
         return Vec::new();
     }
     let HostStates { hosts, leaving, workers, .. } = host_states;
@@ -284,7 +300,7 @@ fn choose_announcements(
     let is_short = now.gives_way || now.is_overloaded || pacing.delay_ns > SHORT_DELAY_NS;
     staying
         .filter(|(_, host_state)| !is_short || host_state.work.pace.is_hot())
-        .filter_map(|(&host, host_state)| host_state.announce(host, median_ns, now))
+        .filter_map(|(&host, host_state)| host_state.announce(host, median_ns, &mut room, now))
         .collect()
 }
 

@@ -60,6 +60,8 @@ pub(crate) struct Assembled {
     /// See [`Assembler::overdue_since_ns`].
     pub overdue_since_ns: Option<i64>,
     pub held_spans: u64,
+    /// Sides of calls that it keeps for their other sides.
+    pub stubs: u64,
     /// Those of which it keeps fragments that no receipt covers.
     pub hosts: Vec<Name>,
 }

@@ -12,6 +12,7 @@ use axum::http::Method;
 use axum::http::header::EXPECT;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
+use reqpath_platform::Memory;
 use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
 use reqpath_rollout::{CHECK_IN_PATH, RULES_ORDER_PATH};
 use tower::ServiceExt;
@@ -70,6 +71,11 @@ impl Gate {
             find_token: None,
             log: None,
         }
+    }
+
+    /// A fleet that comes back from an outage sends its largest shipments all at once.
+    pub(crate) fn fit_into(&mut self, memory: Memory) {
+        [&mut self.ingest, &mut self.otlp].into_iter().for_each(|limits| limits.fit_into(memory));
     }
 
     pub(crate) fn keys(&self) -> Option<&Keys> {

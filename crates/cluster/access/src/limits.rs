@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use futures::StreamExt;
 use parking_lot::Mutex;
+use reqpath_platform::Memory;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
@@ -41,6 +42,12 @@ impl Limits {
     /// A body may then take any time, as long as it keeps coming.
     pub fn patient(self) -> Self {
         Self { is_patient: true, ..self }
+    }
+
+    /// Keeps all bodies together to a share of the node's memory, with room for the largest and some small ones.
+    pub fn fit_into(&mut self, memory: Memory) {
+        let bytes = memory.allot(BODIES_BYTES_MAX, 16).max(self.body_bytes_max + self.body_bytes_max / 2);
+        self.bytes_free = Semaphore::new(bytes);
     }
 
     pub fn count(&self, caller: IpAddr) -> Result<(), Refusal> {

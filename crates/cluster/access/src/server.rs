@@ -14,7 +14,7 @@ use axum::http::header::{CONNECTION, HOST, HeaderValue};
 use axum::response::IntoResponse;
 use hyper::server::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use reqpath_platform::{Place, Places};
+use reqpath_platform::{Memory, Place, Places};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -48,6 +48,7 @@ pub struct Server {
     keys: Option<Arc<Keys>>,
     pub find_token: Option<FindToken>,
     pub log: Option<AccessLog>,
+    pub memory: Memory,
     connections_max: usize,
 }
 
@@ -57,7 +58,8 @@ impl Server {
         let listener = reqpath_platform::listen(address, keys.is_some()).await?;
         let files_max = rlimit::increase_nofile_limit(2 * CONNECTIONS_MAX)?;
         let connections_max = files_max.saturating_sub(FILES_KEPT_FREE).max(files_max / 2).min(CONNECTIONS_MAX);
-        Ok(Self { listener, keys, find_token: None, log: None, connections_max: connections_max as usize })
+        let (memory, connections_max) = (Memory::UNLIMITED, connections_max as usize);
+        Ok(Self { listener, keys, find_token: None, log: None, memory, connections_max })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -68,6 +70,7 @@ impl Server {
     pub async fn serve(mut self, router: Router) -> Infallible {
         let mut gate = Gate::new(router, self.keys);
         (gate.find_token, gate.log) = (self.find_token, self.log);
+        gate.fit_into(self.memory);
         let (gate, mut connections) = (Arc::new(gate), JoinSet::new());
         let mut places = Places::new(self.connections_max);
         loop {

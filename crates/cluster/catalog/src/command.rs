@@ -172,6 +172,9 @@ pub struct Decision {
     #[serde(default)]
     #[serde(rename = "slice")]
     pub live_window: Option<LiveWindowOrder>,
+    /// From level 5. More times whose traces are split for want of memory.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub splits_ns: Vec<Range<i64>>,
 }
 
 /// "These inputs gave these traces."

@@ -131,9 +131,12 @@ fn a_hot_host_holds_no_deadline_while_its_step_lasts() {
     }
     let _job = host_state.begin("host".into(), &grant(now), &[], &WorkerIds::default(), false);
     assert_eq!(host_state.unjoined_since_ns(), Some(NOW_NS - 3 * SECOND_NS));
-    assert!(host_state.announce("host".into(), NOW_NS - 3 * SECOND_NS, now).is_none(), "all are as far behind");
+    assert!(
+        host_state.announce("host".into(), NOW_NS - 3 * SECOND_NS, &mut 1_000_000, now).is_none(),
+        "all are as far behind"
+    );
     let (mut announcement, batch) =
-        (host_state.announce("host".into(), NOW_NS, now).unwrap(), [Batch::empty("host".into(), 0)]);
+        (host_state.announce("host".into(), NOW_NS, &mut 1_000_000, now).unwrap(), [Batch::empty("host".into(), 0)]);
     announcement.made = vec![(Announced::of(None, &batch).unwrap(), BatchEnd::of(&batch[0])); 3];
     assert_eq!((host_state.finish_announcing(announcement, now).len(), host_state.unjoined_since_ns()), (3, None));
 }
@@ -217,7 +220,7 @@ fn a_next_owner_that_announces_before_its_first_step_knows_where_the_host_left_o
         .host_state
         .former_clocks
         .follow(crate::host_states::Dated::of(&host_state.host_state.unlinked.pop_front().unwrap(), &last).unwrap());
-    let announcement = host_state.announce("host".into(), NOW_NS, now).unwrap();
+    let announcement = host_state.announce("host".into(), NOW_NS, &mut 1_000_000, now).unwrap();
     assert_eq!(announcement.before.map(|end| end.watermark_ns), Some(last.watermark_ns));
 }
 

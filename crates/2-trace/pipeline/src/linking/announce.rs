@@ -122,7 +122,8 @@ impl Host {
     }
 
     /// A host that is no further behind than the middle one holds nobody up, so an overload announces little.
-    pub(crate) fn announce(&mut self, host: Name, median_ns: i64, now: Moment) -> Option<Announcement> {
+    /// It takes its spans from `room`.
+    pub(crate) fn announce(&mut self, host: Name, median_ns: i64, room: &mut u64, now: Moment) -> Option<Announcement> {
         let (work, joined, due_ns) = (&self.work, &self.work.joined, self.unjoined_since_ns()?);
         let is_wanted = match now.time_ns - median_ns > FINAL_WITHIN_NS {
             true => due_ns < median_ns - 2 * WINDOW_NS,
@@ -139,8 +140,9 @@ impl Host {
         }
         let mut spans = 0;
         let has_room = |batch: &&Stored| {
-            spans += batch.spans();
-            spans - batch.spans() < STEP_SPANS_MAX
+            let has_room = spans < STEP_SPANS_MAX && *room > 0;
+            (spans, *room) = (spans + batch.spans(), room.saturating_sub(if has_room { batch.spans() } else { 0 }));
+            has_room
         };
         let batches = Vec::from_iter(self.own_batches().skip(joined.ahead()).take_while(has_room).cloned());
         let left_off = || {

@@ -65,7 +65,7 @@ impl LiveWindows {
     /// A live window has no use for the present of an agent that began to ship it ahead later, so it goes by the last
     /// of those.
     pub fn order(&mut self, state: &State) -> Option<LiveWindowOrder> {
-        if state.memory_pressure() == Pressure::Critical {
+        if state.memory_pressure() >= Pressure::Critical {
             *self =
                 LiveWindows { one_pipeline_until_ns: state.now.uptime_ns + ONE_PIPELINE_NS, ..LiveWindows::default() };
         }

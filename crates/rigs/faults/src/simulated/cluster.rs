@@ -216,6 +216,11 @@ impl Server {
         self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.held_spans().1)
     }
 
+    /// Sides of calls that its assembler keeps for their other sides.
+    pub fn stubs(&self) -> u64 {
+        self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.stubs())
+    }
+
     pub fn possibly_uncounted(&self) -> u64 {
         self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.possibly_uncounted())
     }
