@@ -18,18 +18,8 @@ last common cut, up to 2 s after the branch was first heard (`books/salt.rs`). T
 | Salt once the copies are taken out | On paper. Announcements and the lookahead read batches before that, and would have other ids |
 | **Salt as a batch is decoded, by each span's start** | **Chosen.** Every reader agrees with no shared state. The salt is its own inverse, so a span is known by the lesser of its two ids |
 
-**Streams that roll over.** Two cases were found by reading, and then shown by tests. A copy whose first new batch opens a stream that overtakes its backlog is no branch yet, and kept its ids.
-And a salted request that was open as its stream rolled over ended under its old id. Now whichever machine is heard second is salted: the one that overtakes a stream which has gone on, or the one that goes on in a stream which was overtaken.
-A stream inherits the salted times of the one before when that one's parting comes. That can be after its own first batches, but only the backlog pipeline seals what began before those, and it waits for the parting.
-
-| Option | Outcome |
-| --- | --- |
-| Take a stream for a copy's if the cluster has batches that its agent calls unsent | It landed, and was wrong. After a write-off, lone agents met that test in seeds 95,550,000 and 95,550,150, and 1,700 spans changed their ids in each. Only a batch in the parting's place or beyond now counts |
-| Salt the start of every stream that overtakes | On paper. It needs no detection, but changes ids and costs evidence in every ordinary catch-up |
-| The agent draws new ids as it rolls over | On paper. The spans of the batch that it rolls over with have theirs already |
-
-**Left,** by reading. A call that names a salted request of an earlier batch, which had ended by then, is linked without that evidence.
+**Left,** by reading. A copy whose first new batch opens a stream that overtakes its backlog is no branch yet, and keeps its ids. A call that names a salted request of an earlier batch,
+which had ended by then, is linked without that evidence. A salted request that is open as its stream rolls over ends under its old id.
 
 **Tests.** `spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once` now also asks that no two spans share an id, and `calls_name_their_requests_by_the_new_ids`.
 They replace a test that asked the agent to know before its first answer, which it cannot.
-`copies_share_no_id_though_ones_first_new_batch_overtakes_its_backlog` and `nor_if_a_request_is_open_as_a_copys_stream_rolls_over` each try three orders of shipping, and were seen to fail without the fix.

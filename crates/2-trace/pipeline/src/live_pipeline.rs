@@ -103,7 +103,7 @@ impl LivePipeline {
                 .rev()
                 .skip_while(|it| !it.marks.is_copied);
             for batch in copied.take_while(|batch| batch.marks.is_copied) {
-                batch.marks = Marks { salted: batch.marks.salted.take(), ..Marks::default() };
+                batch.marks = Marks { salted: batch.marks.salted, ..Marks::default() };
             }
         }
     }
@@ -154,7 +154,7 @@ impl Host {
                 // Its agent was away as the live window began, which shows only against where it left off.
                 self.former_clocks = main.host_state.former_clocks.clone();
             }
-            let marks = Marks { is_foreign: is_taken, salted: batch.marks.salted.clone(), ..Marks::default() };
+            let marks = Marks { is_foreign: is_taken, salted: batch.marks.salted, ..Marks::default() };
             self.unlinked.push_back(Stored { marks, due_ns: batch.cut_ns.max(horizon_ns), ..batch.clone() });
             self.watermark_ns = batch.cut_ns;
         }

@@ -222,8 +222,6 @@ impl DedupCandidates {
     }
 
     /// The same, ahead of the ended stream's last batches. If the cluster has any that this machine never sent, it is a copy.
-    /// Returns whether this batch is the first to prove that. After a write-off the account can be further than a
-    /// lone agent's word, so only a batch in the parting's place does.
     pub(super) fn note_overtaking(
         &mut self,
         backlog: Overtaken,
@@ -231,23 +229,15 @@ impl DedupCandidates {
         batch: &BatchArrival,
         account: &Account,
         now_ns: i64,
-    ) -> bool {
+    ) {
         let (ended, parting, (host_ns, between_ns)) =
             (backlog.stream, backlog.parting_id(), gathered_ns(batch, None, now_ns));
         let succession = Succession { ended, parting, next, host_ns, between_ns, overtaken: backlog.parting };
-        let has_rival = self.successions.iter().any(|it| it.ended == ended);
-        if !self.add_succession(succession) {
-            return false;
+        if self.add_succession(succession)
+            && let Some(parting) = backlog.parting.filter(|it| account.next_number(ended) > it.first_unsent)
+        {
+            self.add_fork(succession.wide_fork(parting));
         }
-        let shipped = backlog.parting.filter(|it| account.next_number(ended) > it.first_unsent);
-        shipped.into_iter().for_each(|parting| self.add_fork(succession.wide_fork(parting)));
-        has_rival || account.next_number(ended) > backlog.last_number
-    }
-
-    /// The stream that follows this parting, and their common cut on the host's clock.
-    pub(super) fn successor(&self, ended: StreamId, parting: BatchId) -> Option<(StreamId, i64)> {
-        let succession = self.successions.iter().find(|it| it.ended == ended && it.parting == Some(parting))?;
-        Some((succession.next, succession.host_ns))
     }
 
     /// Returns false if it is known. Only copies of a machine give a stream two successors, and the spans that both may hold
@@ -267,9 +257,8 @@ impl DedupCandidates {
     }
 
     /// For any batch that is taken. The machine that overtook its stream names the parting with all that it has sent since.
-    /// Returns the stream in which that machine went on, if this batch is of another that ran on from their snapshot.
-    pub(super) fn follow_overtaken(&mut self, origin: Origin, batch: BatchId, has_ended: bool) -> Option<StreamId> {
-        let (mut shown, mut rival) = (Vec::new(), None);
+    pub(super) fn follow_overtaken(&mut self, origin: Origin, batch: BatchId) {
+        let mut shown = Vec::new();
         for succession in self.successions.iter_mut().filter(|it| it.ended == origin.stream) {
             let Some((backlog, parting)) = succession.overtaken.zip(succession.parting) else { continue };
             if batch == parting {
@@ -278,12 +267,9 @@ impl DedupCandidates {
                 succession.overtaken = None;
             } else if origin.parting != Some(parting) && batch.number >= backlog.first_unsent.min(parting.number) {
                 shown.push(succession.fork());
-                // An old copy of the disk has only batches of the backlog.
-                rival = rival.or((!has_ended || batch.number >= parting.number).then_some(succession.next));
             }
         }
         shown.into_iter().for_each(|fork| self.add_fork(fork));
-        rival
     }
 
     /// A span that was in no batch at a snapshot may end in the stream that follows, which can be heard before the branch.

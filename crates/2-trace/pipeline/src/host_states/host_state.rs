@@ -26,7 +26,7 @@ use super::former_clocks::{BATCH_GAP_NS_MAX, FormerClocks};
 use super::given_up::GivenUp;
 use super::long_requests::LongRequests;
 use super::losses::Losses;
-use super::salt::{Salted, Windows};
+use super::salt::{Salted, Window};
 use super::saved::in_runs;
 use super::unsure_calls::UnsureCalls;
 use crate::clashing_agents::ClashingAgents;
@@ -164,7 +164,7 @@ impl Stored {
 }
 
 /// What a pipeline notes on a batch.
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Marks {
     /// The live pipeline reads it.
     pub is_copied: bool,
@@ -175,11 +175,11 @@ pub(crate) struct Marks {
     /// It is read without its anchor, and so waits for the next.
     pub has_stale_anchor: bool,
     /// It is of a branch, whose first spans get new ids.
-    pub salted: Option<Windows>,
+    pub salted: Option<Window>,
 }
 
 impl Marks {
-    pub fn is_lent(&self) -> bool {
+    pub fn is_lent(self) -> bool {
         self.is_copied && self.is_foreign
     }
 }
@@ -235,8 +235,8 @@ impl HostState {
         if arrival.stream != origin.stream && self.account.last_heard(arrival.stream).is_none() {
             self.dedup_candidates.note_fork(arrival, origin.stream, &self.account, at.time_ns);
             self.branched = Some((arrival.stream, at.time_ns));
-            if let Some(first) = arrival.batches.first().filter(|_| may_salt) {
-                self.salted.begin(arrival.stream, first, arrival.position.and_then(|it| it.after), at.time_ns);
+            if may_salt {
+                self.salted.begin(arrival, at.time_ns);
             }
         }
         self.doubt.hear(arrival, &self.account, self.next_ordinal);
@@ -272,9 +272,7 @@ impl HostState {
         }
         let spare = self.spare_ordinals(origin, spans_cut.saturating_sub(spans_before));
         self.pass_over(origin, missing.min(spare), horizon_ns);
-        let mut last = arrival.position.and_then(|it| it.after);
         for mut batch in std::mem::take(&mut arrival.batches) {
-            let before = last.replace(batch.id());
             let was_given_up = self.account.was_given_up(arrival.stream, &batch, spans_before, at.time_ns);
             spans_before = spans_before.saturating_add(batch.spans.into());
             if matches!(batch.taken, Taken::Refused(_)) && !was_given_up {
@@ -294,7 +292,7 @@ impl HostState {
                 self.sealed.insert_all(self.next_ordinal..self.sealed.end());
                 self.next_ordinal = self.sealed.end();
             }
-            self.follow_succession(&arrival, origin, &batch, before, entered);
+            self.follow_succession(&arrival, origin, &batch, at.time_ns);
             match arrival.overtaken() {
                 Some(overtaken) => self.go_ahead(arrival.stream, overtaken, batch.cluster_cut_ns().min(at.time_ns)),
                 None if matches!(batch.taken, Taken::Greeting) => {}
@@ -310,44 +308,19 @@ impl HostState {
     }
 
     /// A new stream names the one before only while that has batches left. Their common cut always tells.
-    fn follow_succession(
-        &mut self,
-        arrival: &Arrival,
-        origin: Origin,
-        batch: &BatchArrival,
-        before: Option<BatchId>,
-        Entered { at: Moment { time_ns: now_ns, .. }, may_salt, .. }: Entered,
-    ) {
+    fn follow_succession(&mut self, arrival: &Arrival, origin: Origin, batch: &BatchArrival, now_ns: i64) {
         let parted = self.parting.take_if(|(_, parting)| batch.number == 0 && parting.cut_ns == batch.cut_ns);
-        let mut is_copy = false;
         if let Some((ended, parting)) = parted {
             self.dedup_candidates.note_successor(ended, parting, arrival.stream, batch, now_ns);
             self.losses.go_on_in(arrival.stream);
-            self.hand_salt_on(ended, parting, false);
         } else if let Some(overtaken) = arrival.overtaken() {
-            is_copy = self.dedup_candidates.note_overtaking(overtaken, arrival.stream, batch, &self.account, now_ns);
+            self.dedup_candidates.note_overtaking(overtaken, arrival.stream, batch, &self.account, now_ns);
         } else if batch.is_parting() {
             self.parting = Some((origin.stream, batch.id()));
-            self.salted.note_parting(arrival.stream, batch, before);
-            if self.ahead.as_ref().is_some_and(|ahead| ahead.awaits(origin)) {
-                self.hand_salt_on(origin.stream, batch.id(), true);
-            }
         }
         if arrival.position.is_some() {
-            let rival = self.dedup_candidates.follow_overtaken(origin, batch.id(), arrival.report.ended);
-            is_copy |= rival.is_some_and(|rival| !self.salted.has(rival));
+            self.dedup_candidates.follow_overtaken(origin, batch.id());
         }
-        if is_copy && may_salt {
-            self.salted.begin(arrival.stream, batch, before, now_ns);
-        }
-    }
-
-    /// A request that is open as a stream rolls over must end under the id by which it was listed.
-    fn hand_salt_on(&mut self, ended: StreamId, parting: BatchId, went_ahead: bool) {
-        let Some((next, host_ns)) = self.dedup_candidates.successor(ended, parting) else { return };
-        self.salted.hand_on(parting, next, host_ns, went_ahead);
-        let ahead = self.ahead.iter_mut().flat_map(|ahead| &mut ahead.batches);
-        ahead.filter(|batch| batch.stream == next).for_each(|batch| batch.marks.salted = self.salted.windows(next));
     }
 
     fn store(&mut self, arrival: &Arrival, batch: &BatchArrival, origin: Origin, entered: Entered) {
@@ -395,7 +368,7 @@ impl HostState {
     pub(super) fn first_marks(&self, stream: StreamId, cut_ns: i64) -> Marks {
         let is_stale = |(branch, heard_ns)| branch == stream && cut_ns.saturating_add(CLOCK_SLACK_NS) < heard_ns;
         let has_stale_anchor = self.branched.is_some_and(is_stale);
-        Marks { has_stale_anchor, salted: self.salted.windows(stream), ..Marks::default() }
+        Marks { has_stale_anchor, salted: self.salted.window(stream), ..Marks::default() }
     }
 
     fn note_open(&mut self, age_ns: i64, at_ns: i64) {
