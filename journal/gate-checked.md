@@ -114,4 +114,4 @@ Each was found in the tree and held against its entry, by reading. No fix was ta
 | K941; K942; K943 | `a_cache_that_has_long_been_dead_explains_no_failing_instances`; `a_sample_takes_nothing_from_a_time_of_which_only_failed_traces_are_left`; `every_look_up_takes_the_id_of_a_traceparent` |
 | K944; K945; K946 | `a_comparison_of_failures_names_the_callee_that_rejects_their_calls_and_no_cache_that_misses`; `a_long_slowdown_states_the_baseline_that_it_is_held_against`; `a_label_that_every_request_passes_through_changes_no_figure` |
 
-A31 keeps [two cases](bugs/A31-copies-share-span-ids.md) that were found by reading and have no test. The nine wrong answers of the screens and their five smaller faults each have a test in Chromium, most of them in `live.test.js`.
+A31 keeps [two cases](bugs/A31-copies-share-span-ids.md) that were found by reading and had no test then. The nine wrong answers of the screens and their five smaller faults each have a test in Chromium, most of them in `live.test.js`.

@@ -18,8 +18,19 @@ last common cut, up to 2 s after the branch was first heard (`books/salt.rs`). T
 | Salt once the copies are taken out | On paper. Announcements and the lookahead read batches before that, and would have other ids |
 | **Salt as a batch is decoded, by each span's start** | **Chosen.** Every reader agrees with no shared state. The salt is its own inverse, so a span is known by the lesser of its two ids |
 
-**Left,** by reading. A copy whose first new batch opens a stream that overtakes its backlog is no branch yet, and keeps its ids. A call that names a salted request of an earlier batch,
-which had ended by then, is linked without that evidence. A salted request that is open as its stream rolls over ends under its old id.
+**Streams that roll over: tried and taken back.** Two cases were found by reading, and then shown by tests. A copy whose first new batch opens a stream that overtakes its backlog is no branch yet, and keeps its ids.
+And a salted request that is open as its stream rolls over ends under its old id. The attempt salted whichever machine was heard second: the one that overtakes a stream which has gone on, or the one that goes on in a stream which was overtaken.
+A stream inherited the salted times of the one before when that one's parting came. That can be after its own first batches, but only the backlog pipeline seals what began before those, and it waits for the parting.
+
+| Option | Outcome |
+| --- | --- |
+| Take a stream for a copy's if the cluster has batches that its agent calls unsent (`34347a43`) | Wrong. After a write-off, lone agents met that test in seeds 95,550,000 and 95,550,150, and 1,700 spans changed their ids in each |
+| Count only a batch in the parting's place or beyond (`62dbf0fc`) | Both tests passed, but it was still wrong. In seeds 95,550,400 and 95,550,751 it salted the spans of agents that were no copies, after their disks had gone back during a backlog. `f84effea` took both commits back, and those seeds pass |
+| Salt the start of every stream that overtakes | On paper. It needs no detection, but changes ids and costs evidence in every ordinary catch-up |
+| The agent draws new ids as it rolls over | On paper. The spans of the batch that it rolls over with have theirs already |
+
+**Left.** Those two cases. And by reading, a call that names a salted request of an earlier batch, which had ended by then, is linked without that evidence.
 
 **Tests.** `spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once` now also asks that no two spans share an id, and `calls_name_their_requests_by_the_new_ids`.
 They replace a test that asked the agent to know before its first answer, which it cannot.
+`known_issue_copies_share_no_id_though_ones_first_new_batch_overtakes_its_backlog` and `known_issue_copies_share_no_id_though_a_request_is_open_as_ones_stream_rolls_over` show the two open cases. Each tries three orders of shipping.

@@ -258,6 +258,63 @@ fn also_if_the_copy_overtakes_a_backlog_before_it_has_cut_a_batch() {
     }
 }
 
+/// Two copies each begin a request with one id, which outlasts so many cuts. One of them rolls over at its cut after
+/// `cuts_before`, and the other ships in the old stream, before that or after.
+fn two_requests_get_two_ids(seed: u64, cuts_before: usize, outlasted_cuts: usize, turns: [Turn; 3]) {
+    let scenario = Scenario::calm(seed);
+    let script = async |cluster: &Cluster| {
+        let (mut other, mut made) = (Agent::of_server(&scenario, cluster), 0);
+        other.run(cluster, 20, &mut made).await?;
+        (0..50).for_each(|_| other.cut(&mut made));
+        sleep(6 * SECOND).await;
+        let mut copy = other.clone();
+        copy.time_ns += 1000;
+        [&mut other, &mut copy].into_iter().for_each(|agent| agent.begin(1_000_000, outlasted_cuts));
+        (0..cuts_before).for_each(|_| copy.cut(&mut made));
+        let mut present = copy.roll_over(&mut made);
+        for turn in turns {
+            match turn {
+                Turn::Other => other.run(cluster, 20, &mut made).await?,
+                Turn::Present => present.run(cluster, 8, &mut made).await?,
+                Turn::Backlog => {
+                    copy.ship_all(cluster, 20).await?;
+                    present.overtaken = None;
+                }
+            }
+        }
+        present.run(cluster, 20, &mut made).await?;
+        sleep(30 * SECOND).await;
+        let stored = stored_spans(cluster).await?;
+        let ids = BTreeSet::from_iter(stored.iter().map(|it| it.0));
+        assert_eq!([stored.len(), ids.len()], [made as usize + 2; 2], "spans share an id: {turns:?}");
+        Ok(())
+    };
+    scenario.run_bare(script).unwrap();
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Turn {
+    Other,
+    Present,
+    Backlog,
+}
+
+#[test]
+#[should_panic(expected = "spans share an id")]
+fn known_issue_copies_share_no_id_though_ones_first_new_batch_overtakes_its_backlog() {
+    two_requests_get_two_ids(24, 0, 0, [Turn::Other, Turn::Present, Turn::Backlog]);
+    two_requests_get_two_ids(25, 0, 0, [Turn::Other, Turn::Backlog, Turn::Present]);
+    two_requests_get_two_ids(26, 0, 0, [Turn::Present, Turn::Other, Turn::Backlog]);
+}
+
+#[test]
+#[should_panic(expected = "spans share an id")]
+fn known_issue_copies_share_no_id_though_a_request_is_open_as_ones_stream_rolls_over() {
+    two_requests_get_two_ids(27, 15, 18, [Turn::Other, Turn::Present, Turn::Backlog]);
+    two_requests_get_two_ids(28, 15, 18, [Turn::Other, Turn::Backlog, Turn::Present]);
+    two_requests_get_two_ids(29, 15, 18, [Turn::Present, Turn::Other, Turn::Backlog]);
+}
+
 fn counted_requests(cluster: &Cluster) -> u64 {
     cluster.in_service().into_iter().flat_map(|server| server.served().0.into_values()).map(|it| it.requests()).sum()
 }
