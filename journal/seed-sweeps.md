@@ -158,6 +158,8 @@ A seed costs about 8 CPU seconds on a loaded machine. Each hundred has 36 with f
 | 55,530,151 | One of three agents under a name was 4.8 s late from its start, and the others seemed to report for it. Its calls through a NAT passed as users'. So did calls to its own address: one that was given up, and others in the moment between its first batch and its linker's progress | The spans of the 7.2 s after such a greeting wait until their deadlines. An agent that is later still is only noted behind a NAT, as before. The first form kept only a name's last greeting, which the others' changing addresses moved past the first calls. `a_clashing_agent_that_has_only_just_greeted_is_waited_for_behind_a_virtual_ip` and the two beside it |
 | 55,530,403 | One of two agents under a name was cut off, and then served its first calls, behind a NAT. Its hole counted only for the services that the name was known to run | Behind such an address it counts as a silent host's does. `a_silent_clashing_agent_may_be_behind_a_virtual_ip_whatever_the_others_run` |
 | 550,323 | An agent 30 s late lost its spool with its first batches in it. Its stream had only greeted, so no period lay between that and the next | A greeting counts as a stream's end, unless the next run began within a second of it, as agents under one name do. `a_stream_that_only_greeted_leaves_a_period_if_a_later_run_has_the_hosts_first_batch` |
+| 77,710,003 | One of two agents under a name was cut off, and its clock was 64 ms ahead of the other's. Its hole began at its last watermark, but was dated by the other's clock. A call through a NAT that had ended in between passed as outside | The hole begins by the silent agent's own clock. `a_silent_ones_hole_begins_by_its_own_clock` |
+| 77,710,015 | One of three agents under a name was cut off, and another was 4.8 s late. The status held the silence against the host's last linked batch, so for 4.8 s the host was prompt after each batch of the late one | It goes by the agent that has come furthest. `one_stays_silent_at_each_batch_of_a_third_that_is_late` |
 
 Each run had the fixes that the ones before it had called for.
 
@@ -167,4 +169,4 @@ Each run had the fixes that the ones before it had called for.
 | 520,000 | 423 | None |
 | 530,000 | 1,171 | 530,225, 530,402, 5,530,117, 55,530,151 and 55,530,403 |
 | 540,000 | 281 | 5,540,037 and 5,540,131 |
-| 550,000 | 1,725 | 550,323, and nine recoveries whose spans were stored under other ids, after `34347a43` salted more of them. Two of those are **open:** 95,550,400 and 95,550,751 |
+| 550,000 | 1,725 | 550,323, and nine recoveries whose spans were stored under other ids, after `34347a43` salted more of them. Two of those, 95,550,400 and 95,550,751, passed only once that was [taken back](bugs/A31-copies-share-span-ids.md) |

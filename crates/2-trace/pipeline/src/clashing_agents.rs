@@ -4,7 +4,7 @@
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 
-use reqpath_records::{Batch, Instance, Lapse, MILLISECOND_NS, SECOND_NS, StreamId, Uncovered};
+use reqpath_records::{Batch, ClockAnchor, Instance, Lapse, MILLISECOND_NS, SECOND_NS, StreamId, Uncovered};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,9 @@ pub(crate) struct Run {
     pub cuts_ns: (i64, i64),
     /// Its latest watermark.
     pub heard_ns: i64,
+    /// Of the clock that gave that watermark.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offset_ns: Option<i64>,
     pub has_stopped: bool,
     /// A hash of its addresses, which outlast a restart.
     pub machine: u64,
@@ -34,6 +37,16 @@ pub(crate) struct Run {
     /// Only if nothing else is known of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub address: Option<IpAddr>,
+}
+
+impl Run {
+    /// Its latest watermark by the clock of another agent, if that is behind. It goes by whole steps, so that the
+    /// clocks' drift does not begin a new period with each batch.
+    fn heard_by_ns(&self, anchor: Option<ClockAnchor>) -> i64 {
+        let ahead_ns = self.offset_ns.zip(anchor).map_or(0, |(own_ns, other)| own_ns.saturating_sub(other.offset_ns));
+        let steps = (ahead_ns.clamp(0, SILENT_AFTER_NS) + ClockAnchor::STEP_NS_MIN - 1) / ClockAnchor::STEP_NS_MIN;
+        self.heard_ns.saturating_sub(steps * ClockAnchor::STEP_NS_MIN)
+    }
 }
 
 /// The runs that are missed. A new linker misses all of them, until it has heard them take turns.
@@ -116,10 +129,13 @@ impl ClashingAgents {
         self.0.retain(|missed| watermark_ns.saturating_sub(missed.heard_ns) < kept_ns(missed));
     }
 
-    /// The oldest watermark of those that are silent though the others have reached this one.
+    /// The oldest watermark of those that are silent though another has reached this one, or its own in the list.
     pub fn silent_since_ns(&self, watermark_ns: i64) -> Option<i64> {
         let heard_ns = self.0.iter().filter(|run| !run.has_stopped).map(|run| run.heard_ns).min()?;
-        (watermark_ns.saturating_sub(heard_ns) >= SILENT_AFTER_NS).then_some(heard_ns)
+        // The host's last batch may be a late agent's.
+        let runs = self.0.iter().filter(|run| run.address.is_none());
+        let furthest_ns = runs.map(|run| run.heard_ns).fold(watermark_ns, i64::max);
+        (furthest_ns.saturating_sub(heard_ns) >= SILENT_AFTER_NS).then_some(heard_ns)
     }
 
     /// What the missed agents have left uncovered, up to this batch of the others.
@@ -128,7 +144,7 @@ impl ClashingAgents {
             .iter()
             .filter(|missed| (1..MISSED_NS_MAX).contains(&newest.watermark_ns.saturating_sub(missed.heard_ns)))
             .map(|missed| {
-                let period = Uncovered::declared(missed.heard_ns, newest.watermark_ns);
+                let period = Uncovered::declared(missed.heard_by_ns(newest.anchor), newest.watermark_ns);
                 // No process that is heard has lost anything.
                 let instance = Some(Instance::named(newest.host.as_str(), "", ""));
                 Uncovered { anchor: newest.anchor, lapse: Lapse::Missing, instance, ..period }

@@ -108,6 +108,7 @@ impl NameClash {
         gone.extend(self.agents.drain(..self.agents.len().saturating_sub(AGENTS_MAX - 1)));
         self.take_turns &= !self.agents.is_empty();
         (agent.run.heard_ns, agent.run.has_stopped) = (heard_ns, batch.last);
+        agent.run.offset_ns = batch.anchor.map(|anchor| anchor.offset_ns);
         agent.run.machine = machine(&batch.addresses);
         let left_off = agent.left_off.replace(BatchEnd::of(batch));
         if self.take_turns {
@@ -184,7 +185,7 @@ impl NameClash {
 mod tests {
     use reqpath_link::{HostLinker, Library, Options};
     use reqpath_platform::tagged;
-    use reqpath_records::{Coverage, Fragment, Instance, Kind, Lapse, MILLISECOND_NS, SpanId};
+    use reqpath_records::{ClockAnchor, Coverage, Fragment, Instance, Kind, Lapse, MILLISECOND_NS, SpanId};
 
     use super::*;
     use crate::link_stage::tests::call;
@@ -300,6 +301,43 @@ mod tests {
             with_hole.dedup();
             assert_eq!(with_hole, Vec::from_iter((46..=last_hole).map(|number| (number, batch(1, 19).watermark_ns))));
         }
+    }
+
+    #[test]
+    fn a_silent_ones_hole_begins_by_its_own_clock() {
+        for ahead_ms in [0, 64, 3000] {
+            let (mut name_clash, mut starts_ns) = (NameClash::default(), Vec::new());
+            for number in 0..80 {
+                for agent in (0..2).filter(|&agent| agent == 0 || number < 20) {
+                    let (mut batch, offset_ns) = (batch(agent, number), agent as i64 * ahead_ms * MILLISECOND_NS);
+                    let source = (StreamId(agent), batch.watermark_ns);
+                    batch.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 0 });
+                    batch.watermark_ns += offset_ns;
+                    name_clash.merge(source, &mut batch);
+                    starts_ns.extend(name_clash.holes(&batch).map(|it| it.from_ns - it.anchor.unwrap().offset_ns));
+                }
+            }
+            starts_ns.dedup();
+            let early_ns = Vec::from_iter(starts_ns.iter().map(|ns| batch(1, 19).watermark_ns - ns));
+            assert!(matches!(early_ns[..], [0..ClockAnchor::STEP_NS_MIN]), "{ahead_ms} ms ahead: {early_ns:?}");
+        }
+    }
+
+    #[test]
+    fn one_stays_silent_at_each_batch_of_a_third_that_is_late() {
+        let (mut name_clash, mut silences) = (NameClash::default(), Vec::new());
+        for number in 20..100 {
+            for (agent, own) in [(0, number), (1, number), (2, number - 19)] {
+                if agent != 1 || number < 40 {
+                    let mut batch = batch(agent, own);
+                    let watermark_ns = batch.watermark_ns;
+                    name_clash.merge((StreamId(agent), number), &mut batch);
+                    silences.push(name_clash.clashing_agents().silent_since_ns(watermark_ns));
+                }
+            }
+        }
+        silences.dedup();
+        assert_eq!(silences, [None, Some(batch(1, 39).watermark_ns)]);
     }
 
     /// `streams` gives the stream of each agent that ships the batch of that number. The host gets a new linker at `moves_at`.
