@@ -160,6 +160,8 @@ A seed costs about 8 CPU seconds on a loaded machine. Each hundred has 36 with f
 | 550,323 | An agent 30 s late lost its spool with its first batches in it. Its stream had only greeted, so no period lay between that and the next | A greeting counts as a stream's end, unless the next run began within a second of it, as agents under one name do. `a_stream_that_only_greeted_leaves_a_period_if_a_later_run_has_the_hosts_first_batch` |
 | 77,710,003 | One of two agents under a name was cut off, and its clock was 64 ms ahead of the other's. Its hole began at its last watermark, but was dated by the other's clock. A call through a NAT that had ended in between passed as outside | The hole begins by the silent agent's own clock. `a_silent_ones_hole_begins_by_its_own_clock` |
 | 77,710,015 | One of three agents under a name was cut off, and another was 4.8 s late. The status held the silence against the host's last linked batch, so for 4.8 s the host was prompt after each batch of the late one | It goes by the agent that has come furthest. `one_stays_silent_at_each_batch_of_a_third_that_is_late` |
+| 77,720,017 | An agent was cut off with a request that had been open for 12 s. The other agent under its name reported on, so the host's record of that request was dropped as if it were in a trace | It is kept while the agent is missed. Only the pinned scenario holds this |
+| 77,720,116 | One of three agents under a name came back. A linker that had heard only it and one other missed nobody, and passed on their watermark. The third was 4.8 s late, and calls of that time were denied. Why the linker's list lacked the third is not traced | **Open.** It fails on `f84effea` too |
 
 Each run had the fixes that the ones before it had called for.
 

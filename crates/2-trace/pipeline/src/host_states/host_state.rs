@@ -373,7 +373,8 @@ impl HostState {
 
     fn note_open(&mut self, age_ns: i64, at_ns: i64) {
         if self.long_requests.note(at_ns.saturating_sub(age_ns), at_ns) {
-            let sealed_until_ns = self.batches().map(Stored::reach_ns).fold(self.watermark_ns, i64::min);
+            let unsealed_ns = self.batches().map(Stored::reach_ns).chain(self.clashing_agent_missed_since_ns());
+            let sealed_until_ns = unsealed_ns.fold(self.watermark_ns, i64::min);
             self.long_requests.forget_before(sealed_until_ns, &self.losses.periods());
         }
     }
