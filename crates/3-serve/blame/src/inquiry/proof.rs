@@ -10,7 +10,7 @@ use reqpath_records::{FirstFailure, Kind, Name, SECOND_NS};
 use reqpath_store::figures::{Figures, bucket_from_ns};
 
 use super::{Complaint, Inquiry, Lead};
-use crate::change::Contrast;
+use crate::change::{Contrast, Measure, Sample};
 use crate::culprit::SURE_FROM;
 use crate::evidence::Edge;
 use crate::flow::{FAILED, Flow, Track};
@@ -140,8 +140,11 @@ impl<'a> Inquiry<'a> {
         let is_unknown = calm.is_empty() || lead.edge.is_unreadable();
         let failed = calls.over(since).troubled(&FAILED);
         let last_calm: Steps = before.last().into_iter().collect();
-        let was_answering = is_unknown || answers.over(last_calm).well() > SOME * expected(&answers, last_calm);
-        if failed.passed >= FEW.max(SOME * failed.spans) || !was_answering {
+        // Requests may have done without it in the steps that a look skips.
+        let was_answering = !self.evidence.timeline.skips_incident
+            && (is_unknown || answers.over(last_calm).well() > SOME * expected(&answers, last_calm));
+        let were_passed = failed.passed >= FEW.max(SOME * failed.spans);
+        if were_passed || !was_answering || !is_unknown && self.have_done_without(caller, &answers) {
             return false;
         }
         let down = (since - calm).filter(|step| {
@@ -163,6 +166,18 @@ impl<'a> Inquiry<'a> {
         let is_needed = well <= (1.0 - MOST) * usual
             || !is_unknown && lost(caller.served, down) - HINT * well.sqrt() >= SURE_FROM * lost(&answers, down);
         !down.is_empty() && is_needed && lost(caller.harmed, near) >= SURE_FROM * lost(caller.harmed, hot)
+    }
+
+    /// Whether more requests go well without a good answer from a callee than did before the onset. Behind a breaker they
+    /// leave no failed call to show that.
+    fn have_done_without(&self, caller: &Caller, answers: &Track) -> bool {
+        let without = |step| {
+            let requests = caller.harmed.at(step);
+            Sample::count(requests.well() - answers.at(step).well(), requests.spans)
+        };
+        let change =
+            Measure::from_iter(self.evidence.timeline.all().iter().map(without)).change(self.contrast.since_onset());
+        change.gain() >= FEW.max(RARE * change.now.exposure)
     }
 
     /// The caller's requests by step. Those that hang are not stored yet, and are taken to have come at the usual rate.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use reqpath_api::v1::Mood;
 
-use self::mesh::Mesh;
+use self::mesh::{Breaker, Call, Effect, Fault, Mesh, call, route};
 use self::replay::{Replay, second_of};
 
 /// Harm is clear if so many of a route's requests have it, and this share.
@@ -377,9 +377,29 @@ async fn good_calls_do_not_make_a_chance_rise_of_steady_errors_sure() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "wrong incidents")]
-async fn known_issue_a_dead_cache_gets_no_sure_incident_for_its_callers_failures_on_a_thin_route() {
+async fn a_dead_cache_gets_no_sure_incident_for_its_callers_failures_on_a_thin_route() {
     assert_none("wrong incidents", &[3_401_536]).await;
+}
+
+/// A cache dies behind a breaker, and some seconds later most of its caller's requests fail by themselves.
+fn dead_cache(seed: u64) -> Mesh {
+    let breaker = Some(Breaker { lag: 3, trials: 0.03, is_armed: true.into() });
+    let cache = Call { is_optional: true, breaker, ..call("cache", 1, []) };
+    let routes = vec![route("GET /items", [2.0, 5.0][seed as usize % 2], call("catalog", 5, [cache]))];
+    let dies_at = 30 + seed as i64 / 2 % 10;
+    let lasting = |service, effect, from, share| Fault { service, effect, bouts: vec![(from..i64::MAX, share)] };
+    let faults = vec![
+        lasting("cache", Effect::Refuses, dies_at, 1.0),
+        lasting("catalog", Effect::LateErrors(1), dies_at + 5 + seed as i64 / 20 % 10, 0.8),
+    ];
+    Mesh { seed, seconds: 90, routes, faults, steady_errors: None }
+}
+
+/// In the last two, the looks that follow the incident skip the seconds in which requests did without the cache.
+#[tokio::test(start_paused = true)]
+async fn nor_is_it_surely_named_if_most_of_its_callers_requests_fail_soon_after() {
+    let score = Score::of([1, 2, 3, 22, 298].map(dead_cache)).await;
+    assert!(score.breaches.is_empty(), "{}", score.breaches.join("\n"));
 }
 
 #[tokio::test(start_paused = true)]
