@@ -68,6 +68,20 @@ New scenes found two more, which the earlier code gives too. Each was one overvi
 | 3200819, 3201064 | In a breaker's first 3 s, five or seven failures had no onset. With no baseline no call was missing, so the caller was sure by default | The fallback: new failures with no onset are never surely those of a service that calls others. Asking whether its calls fell would be noise among so few |
 | 3301062, a healthy scene | Five requests of a route that takes 2 s were overdue at once. Four standard deviations bound no count whose mean is under one | A few that are no older than some always were get a hedge |
 
+## A dead cache behind a breaker
+
+In seed 3401536 (K941) an optional cache died, and 11 s later 16 of its caller's 19 requests failed by themselves. That passed for "down, and needed".
+Only failed calls could show that requests did without a callee, and the breaker had left three. So 400 scenes of that kind were drawn, in which 80% of the requests fail from 5 to 14 s after the cache's death.
+
+| Option | Scenes with a sure wrong answer |
+| --- | --- |
+| Before | 236 |
+| Fewer survived calls will do, or a fall of calls in the last calm step | 97. Both faults often begin in one step |
+| Count the good requests beyond the callee's good answers, in each step since the onset | 12, all in looks that follow an incident and skip those steps |
+| **The same, and such a look gives no proof** | 0, and 0 in 600 new ones |
+
+Those scenes now get only hedges. If no request goes well after its death, the records are those of a needed callee, and it is still sure.
+
 ## Evidence
 
 | Scenes | Build | Sure and wrong | Calm during harm, early ends, wrong incidents | Late ends | Healthy and calm | Sure during harm |
@@ -76,13 +90,14 @@ New scenes found two more, which the earlier code gives too. Each was one overvi
 | 2,000 from 3200000 | With the paging and the proof | 2 | 0 | 3 of 1,794 | 18,242 of 18,288 | 64.4% |
 | 2,000 from 3300000 | And the fallback | 1 | 0 | 4 of 1,740 | 19,260 of 19,296 | 63.9% |
 | 2,000 from 3400000 | And the hedge for open requests | 1 scene | 2 wrong incidents | 3 of 1,691 | 21,723 of 21,792 | 63.2% |
+| 2,000 from 3500000 | And the 5% below, and the dead cache's fix | 0 | 0 | 1 of 1,777 | 19,110 of 19,152 | 64.0% |
 
-In seed 3401640 steady errors of 0.4% rose by chance, and only the hedge that the proof removes had covered that. The proof now needs 5% of requests to fail. No new scenes were run after that.
-Seed 3401536 fails on the earlier code too, and stays open. So late ends are no fewer, and about one scene in 1,600 still finds a sure wrong answer.
+In seed 3401640 steady errors of 0.4% rose by chance, and only the hedge that the proof removes had covered that. The proof now needs 5% of requests to fail.
+The other wrong incident was the dead cache's. So late ends are no fewer, and about one scene in 2,000 has found a sure wrong answer.
 
 The simulated shop's incident was declared after 6.2, 7.0 and 8.1 s. In 17 phases at a load average of about 150, Alertmanager paged after 5.6 to 10.8 s.
-The shop's 11 hedged incidents were staged again. The proof makes three of the six that fail before they call sure, which would leave 8 hedges in 42, against an aim of 7. The other 31 were not staged again.
+The shop's 11 hedged incidents were staged again. The proof makes three of the six that fail before they call sure, which would leave 8 hedges in 42, against an aim of 7. The other 31 were not staged again, and none was after the dead cache's fix.
 
-The rest ran before the two last changes, in a test build on four cores at a load average of about 150.
+The rest ran before the three last changes, in a test build on four cores at a load average of about 150.
 With a node drained every 3 s of `production`'s incident, all 744 sampled first failures of five seeds named the right service, and each run had just the right incident. Four of them failed other limits of the benchmark, with linking up to 27 s behind.
 Two had under 90% of their busy instances' links, and one of those two had on one node too. The worst day passed on four nodes at a scale of 0.02, with one incident, for `ledger-db`.
