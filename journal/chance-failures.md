@@ -66,3 +66,19 @@ Two of the benchmark's planted tracers failed at `nice 19` under that load, with
 ## Downloads
 
 Direct requirements were pinned, but not what they depend on, nor conda-forge's packages. Those now are, in `.ci/versions` and by a date for npm. Debian's packages and the guests' kernels still follow its stable release.
+
+## A backlog that rested after its agents had stopped
+
+`a_burst_that_fills_the_processors_leaves_a_backlog_that_drains` is seeded, but any change of a message's size moves its course. One such course sealed 3,298 spans a second in its last ten seconds of backlog, where 3,350 are asked.
+The first guess was one of the last three changes to the pipeline. Without each of them the course was the same to the span.
+
+A row for each second showed the cause. The agents stop at 85 s, and only hosts with live agents count as behind. So the controller took the backlog for drained, and opened a shorter live window before closing it.
+A new live window makes the backlog pipelines rest, and they sealed nothing for 4 s. The older course had only been further along by then.
+
+| Option | Spans a second from 90 to 100 s |
+| --- | --- |
+| As it was | 3,298 |
+| Keep the live window while a backlog lies before it | 3,779 |
+| **With no live agent, close it without shortening it** | 4,402 |
+
+What is left of the dip is the stretch that the live pipeline had sealed, which the backlog pipeline links again.

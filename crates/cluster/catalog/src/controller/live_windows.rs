@@ -106,6 +106,7 @@ impl LiveWindows {
         if live_window.is_some() {
             self.is_overloaded = is_behind(state, live_window) || self.is_overloaded && state.is_live_short();
         }
+        let active: u32 = state.pacings(None).map(|(_, it)| it.active).sum();
         let open = |back_ns| Some(LiveWindowOrder::Open { from_ns: now.time_ns - back_ns });
         // The backlog pipeline keeps what it can still bring in time.
         let is_late = |it: &Backlog| it.is_awaited && it.front_ns < now.time_ns - FINAL_WITHIN_NS;
@@ -117,7 +118,8 @@ impl LiveWindows {
             Some(it) if is_behind(state, live_window) && self.is_hopeless(state, it) => open(HEAD_START_NS / 2),
             Some(it) if is_behind(state, live_window) => plan_skip(state, it),
             Some(_) if is_main_behind || self.is_overloaded || lasted_ns < CLOSE_AFTER_NS => None,
-            Some(live_window) if now.time_ns - live_window.from_ns > CLOSED_LIVE_WINDOW_NS_MAX => open(OVERLAP_NS),
+            // With no live agent there is no present to keep waiting, and a new live window makes the backlog rest.
+            Some(it) if active > 0 && now.time_ns - it.from_ns > CLOSED_LIVE_WINDOW_NS_MAX => open(OVERLAP_NS),
             Some(live_window) if lasted_ns < LINGER_NS && is_an_agent_nearly_back(state, live_window) => None,
             Some(_) => Some(LiveWindowOrder::Close),
         }
