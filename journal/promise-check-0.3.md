@@ -50,3 +50,25 @@ In a test's scene, an agent that missed its first calls and then reported for 5 
 ## Not checked
 
 Promise 5, probes, S3, power loss, full disks, clocks, retention, backups, overload and the placement of blobs.
+
+## Three sites and small nodes
+
+A second check was of `f84effea`. A model that wrote none of the code judged 23 recorded runs of real nodes: 10.4 million spans. They covered three sites, two with a witness, sites killed, wiped, paused or cut off,
+backlogs in 256 to 512 MiB, and agents restarting with backlogs.
+
+No acknowledged span was lost or doubled, trees nested, no final trace changed, and late traces were marked. All 16,761 searches over agents' gaps said that they were partial.
+
+### Finds
+
+1. **Distant sites fail well under the documented 500 ms.** With no fault, traces were in time at round trips of 80 and 160 ms. At 240 ms, 68% were late. At 300 ms nearly all were, in two runs, and nodes kept going down. At 440 ms the nodes did not all work within a minute.
+2. **Nodes of 256 MiB stay full after a backlog** with a burst of about 130,000 spans a second. In three runs traces were still 30 s late at the end, and nodes reached 418 MiB. In one, the generator gave up 194,711 unacknowledged spans. Nodes of 384 MiB recovered in 40 s.
+3. **Delayed copies of old shipments split requests** while all agents are cut off for under a minute. The parts are marked. Three runs showed it, and three without copies did not.
+4. The cluster guide had conflict markers.
+
+The markers are gone, and the manual now says 150 ms. The first three are known issues, with no traced cause.
+
+### Limits
+
+The checker caught five planted flaws. Three corrections had no second reader: searches by instance, lost spools, and stopped agents. The last cleared 115 alarms. The machine was busy. The third run of 256 MiB was only watched.
+
+Not checked: promise 5, probes, cgroup limits, S3, power loss, full disks, clocks, retention, backups and upgrades.
