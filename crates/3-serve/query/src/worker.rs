@@ -28,10 +28,9 @@ pub(crate) const FAILED: &str = "the query met a fault in reqpath, which a node'
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Answered with an `Outcome`. A task that level 4 would misread needs another name, which such a node refuses.
-    #[serde(alias = "RunAtLevel4")]
+    /// Answered with an `Outcome`. A task that the previous release would misread needs a name that it refuses.
+    #[serde(alias = "RunAtLevel5")]
     Run(Box<Task>, Listing),
-    RunAtLevel5(Box<Task>, Listing),
     Ping,
     /// Answered with the saved digests of the run of this number, or with nothing.
     Digests(u64),
@@ -43,8 +42,7 @@ pub(crate) enum Request {
 
 impl Request {
     pub fn run(task: &Task, listing: Listing) -> Self {
-        let run = if task.needs_fifth_level() { Request::RunAtLevel5 } else { Request::Run };
-        run(Box::new(task.clone()), listing)
+        Request::Run(Box::new(task.clone()), listing)
     }
 }
 
@@ -56,7 +54,7 @@ impl Handler for Server {
         let node = self.0.upgrade().ok_or("the node is stopping")?;
         let (mut answering, runtime) = (JoinSet::new(), |priority| node.platform.machine.query_runtime(priority));
         match tagged::decode(&request).map_err(|cause| cause.to_string())? {
-            Request::Run(task, listing) | Request::RunAtLevel5(task, listing) => {
+            Request::Run(task, listing) => {
                 let runtime = runtime(priority_of(&task));
                 answering.spawn_on(owned(node.answer(task, listing)), &runtime)
             }
@@ -147,34 +145,5 @@ impl Node {
             task.keep_within_limit(&mut outcome);
         }
         Ok(outcome)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use reqpath_store::Filter;
-    use serde::de::IgnoredAny;
-
-    use super::*;
-
-    #[test]
-    fn the_previous_release_refuses_a_condition_that_it_would_read_otherwise() {
-        const { assert!(reqpath_catalog::LEVEL == 5, "a new release needs a name that the last one refuses") };
-        #[derive(Serialize)]
-        enum Work {
-            Search { filter: Filter, limit: usize },
-        }
-        #[derive(Deserialize)]
-        enum Previous {
-            Run(IgnoredAny),
-            RunAtLevel3(IgnoredAny),
-            RunAtLevel4(IgnoredAny),
-        }
-        let is_taken = |filter: Filter| {
-            let task: Task = tagged::decode(&tagged::encode(&Work::Search { filter, limit: 1 })).unwrap();
-            tagged::decode::<Previous>(&tagged::encode(&Request::run(&task, Listing::of(&[])))).is_ok()
-        };
-        assert!(is_taken(Filter { failed: Some(true), instance: Some("cart-1".into()), ..Filter::default() }));
-        assert!(!is_taken(Filter { through: vec![("version".into(), "2".into())], ..Filter::default() }));
     }
 }

@@ -57,7 +57,7 @@ fn the_fourth_releases_backup_gives_back_its_traces_and_its_pending_spans() {
 #[test]
 fn facts_that_the_fifth_release_does_not_know_are_stored_only_once_the_upgrade_is_finished() {
     let (cluster, _) = start("tests/data/cluster-6");
-    assert_eq!(cluster.until(|_| true).level, 4);
+    assert_eq!(cluster.until(|_| true).level, 5);
     let before = trace_with_new_facts(&cluster, 1);
     eventually(|| cluster.ask("cluster finish-upgrade"));
     let after = trace_with_new_facts(&cluster, 2);
@@ -139,7 +139,7 @@ fn check_whole(cluster: &Cluster, fixture: &Path, traces_min: usize) {
     let then: Ledger = serde_json::from_str(&read("ledger.json")).unwrap();
     let now = cluster.until(|status| status.ledger.pending == 0).ledger;
     assert_eq!((now.captured, now.in_traces), (then.captured, then.stored));
-    assert_eq!(cluster.until(|_| true).level, 4);
+    assert_eq!(cluster.until(|_| true).level, 5);
     eventually(|| cluster.ask("cluster finish-upgrade"));
     cluster.export(now.in_traces);
     let (old, new) = (read("traces.jsonl.zst"), cluster.text("traces.jsonl"));

@@ -11,7 +11,7 @@ use crate::{Catalog, Command, ProposeError, SettingsCommand, State};
 
 /// What this release can do. A release that adds a command, a message or a format, or changes what one means, raises
 /// this, and uses the novelty only once [`Catalog::level`] has risen too.
-pub const LEVEL: u32 = 5;
+pub const LEVEL: u32 = 6;
 /// The previous release's. No node works below it, so only the replay of old logs knows the earlier levels.
 const LEVEL_MIN: u32 = LEVEL - 1;
 const OLD_MEMBER_PAUSE: Duration = Duration::from_secs(1);
@@ -33,6 +33,10 @@ impl Catalog {
 
     pub fn has_fifth_level(&self) -> bool {
         self.read(|state| state.settings.has_fifth_level())
+    }
+
+    pub fn has_sixth_level(&self) -> bool {
+        self.read(|state| state.settings.has_sixth_level())
     }
 
     /// Whether a member runs a release that can no longer follow. Those before the fourth level do not tell theirs.

@@ -100,6 +100,11 @@ impl Settings {
         self.level >= 5
     }
 
+    /// The same for level 6.
+    pub fn has_sixth_level(&self) -> bool {
+        self.level >= 6
+    }
+
     pub fn check_level(&self) -> Result<(), Unreadable> {
         let refusal =
             || Unreadable::because(format!("the cluster is at level {}, and this node at {LEVEL}", self.level));

@@ -18,8 +18,7 @@ use crate::format::index::{Field, Term, Terms};
 use crate::format::rows::{Row, Selection};
 use crate::rollup::{Cells, Summands, Window};
 use crate::{
-    About, Bounds, Coverage, Filter, KeyQuery, Operation, Partial, Run, SearchCursor, Segment, SegmentTable,
-    TraceSummary,
+    Bounds, Coverage, Filter, KeyQuery, Operation, Partial, Run, SearchCursor, Segment, SegmentTable, TraceSummary,
 };
 
 /// A trace's effects are listed up to this many.
@@ -185,18 +184,6 @@ fn causes(spans: &[SpanId]) -> Vec<Terms> {
 }
 
 impl Task {
-    /// Whether a node of level 4 would skip one of its conditions in silence.
-    pub fn needs_fifth_level(&self) -> bool {
-        match &self.0 {
-            Work::Search { filter, .. } | Work::Export { filter, .. } | Work::Sample { filter, .. } => {
-                !filter.through.is_empty() || filter.query.is_some()
-            }
-            Work::Rollup(window) => !window.relatives.is_empty() || window.query.about == About::Route,
-            Work::Measure(_) => true,
-            _ => false,
-        }
-    }
-
     pub(crate) fn for_search(filter: &Filter, limit: usize, after: Option<SearchCursor>) -> Self {
         Task(Work::Search { filter: filter.clone(), limit, after })
     }
