@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use reqpath_blobs::Registry;
 use reqpath_catalog::{Command, Parcel, ParcelCommand};
+use reqpath_segments::RETENTION_PARTS;
 use rustc_hash::FxHashSet;
 use tokio::time::sleep;
 
@@ -14,22 +15,6 @@ use crate::parcel::{Encoded, merge};
 const PAUSE: Duration = Duration::from_secs(1);
 const INPUTS_MAX: usize = 16;
 const LARGE_BYTES: u64 = 16 << 20;
-/// Parcels may take one part in so many of the disk budget.
-const BUDGET_PARTS: u64 = 10;
-/// A look-up that has only an id reads a page of every parcel.
-const BYTES_MAX: u64 = 64 << 30;
-/// A parcel expires whole, so it covers no more than one part in so many of the time that it is kept.
-const RETENTION_PARTS: i64 = 12;
-
-/// How many of the oldest must go.
-fn expired(parcels: &[Parcel], kept_since_ns: i64, bytes_max: u64) -> usize {
-    let mut bytes = 0;
-    let is_kept = |parcel: &&Parcel| {
-        bytes += parcel.bytes;
-        bytes <= bytes_max && parcel.received_ns.max >= kept_since_ns
-    };
-    parcels.len() - parcels.iter().rev().take_while(is_kept).count()
-}
 
 /// Neighbours of one level, once they are many or large.
 fn merges(mut parcels: &[Parcel], covered_ns_max: i64, large_bytes: u64) -> Vec<&[Parcel]> {
@@ -67,20 +52,22 @@ impl Receiver {
             return Ok(());
         }
         let members = self.catalog.members();
-        let (parcels, now_ns, kept, budget) = self.catalog.read(|state| {
-            let (parcels, now_ns) = (state.parcels.all().to_vec(), state.segments.clock().now_ns());
-            (parcels, now_ns, state.kept(&members).all, state.budget_of_one_copy(&members))
+        let (parcels, allowance, expired) = self.catalog.read(|state| {
+            let allowance = state.allowance(&members);
+            (state.parcels.all().to_vec(), allowance, allowance.expired_parcels(state))
         });
         let listed = FxHashSet::from_iter(parcels.iter().map(|parcel| parcel.blob));
         self.heads.lock().retain(|blob, _| listed.contains(blob));
-        let (kept_ns, bytes_max) =
-            (i64::try_from(kept.as_nanos()).unwrap_or(i64::MAX), BYTES_MAX.min(budget / BUDGET_PARTS));
-        let (old, rest) = parcels.split_at(expired(&parcels, now_ns.saturating_sub(kept_ns), bytes_max));
-        if !old.is_empty() && self.catalog.leader() == Some(self.catalog.id()) {
-            self.propose(ParcelCommand::Expire(old.iter().map(|parcel| parcel.blob).collect())).await?;
+        let going = FxHashSet::from_iter(expired.iter().copied());
+        if !expired.is_empty() && self.catalog.leader() == Some(self.catalog.id()) {
+            self.propose(ParcelCommand::Expire(expired)).await?;
         }
         let peers = Vec::from_iter(self.catalog.peers().into_iter().filter(|peer| peer.up && !peer.draining));
-        for inputs in merges(rest, kept_ns / RETENTION_PARTS, LARGE_BYTES.min(bytes_max / RETENTION_PARTS as u64)) {
+        let covered_ns_max = allowance.all_ns / RETENTION_PARTS as i64;
+        let large_bytes = LARGE_BYTES.min(allowance.parcel_bytes_min() / RETENTION_PARTS);
+        for inputs in
+            parcels.split(|it| going.contains(&it.blob)).flat_map(|run| merges(run, covered_ns_max, large_bytes))
+        {
             let owner = (inputs[0].bytes as usize).checked_rem(peers.len()).map(|place| peers[place].id);
             if owner == Some(self.catalog.id()) {
                 self.merge(inputs).await?;
@@ -114,15 +101,6 @@ mod tests {
 
     fn parcels(sizes: impl IntoIterator<Item = u64>) -> Vec<Parcel> {
         (0..).zip(sizes).map(|(at, bytes)| Parcel { bytes, received_ns: Bounds::at(at), ..Parcel::default() }).collect()
-    }
-
-    #[test]
-    fn the_oldest_go_by_age_or_by_size() {
-        let all = parcels([10; 9]);
-        assert_eq!(
-            [expired(&all, 0, 90), expired(&all, 4, 90), expired(&all, 4, 25), expired(&all, 9, 90)],
-            [0, 4, 7, 9]
-        );
     }
 
     #[test]

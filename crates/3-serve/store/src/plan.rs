@@ -2,7 +2,7 @@
 
 use reqpath_blobs::NewBlob;
 use reqpath_records::Name;
-use reqpath_segments::{SEGMENT_BYTES, SMALL_COMMITS_MERGED_MIN};
+use reqpath_segments::{Due, RETENTION_PARTS, SEGMENT_BYTES, SMALL_COMMITS_MERGED_MIN};
 
 use crate::{Bounds, Run, Segment, SegmentCommand, SegmentSummary, SegmentTable};
 
@@ -12,8 +12,6 @@ const BUSY_RUN_SEGMENTS_MIN: u32 = 64;
 const STRETCH_SEGMENTS_MAX: usize = 1 << 17;
 const JOBS_MAX: usize = 4096;
 const INPUTS_MAX: usize = 16;
-/// A segment expires whole, so it may take only this share of a retention or of the budget.
-const SEGMENTS_MIN: u64 = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -137,7 +135,7 @@ struct Expiry<'a> {
     table: &'a SegmentTable,
     limits: &'a Limits,
     now_ns: i64,
-    /// Of all segments, of the thinned ones and of those with slow traces, less the ones that were found due.
+    /// Of all segments, of the thinned ones and of those with slow traces, less the ones that are too old or were found due.
     bytes: u64,
     thin_bytes: u64,
     slow_bytes: u64,
@@ -145,13 +143,20 @@ struct Expiry<'a> {
 
 impl<'a> Expiry<'a> {
     fn new(table: &'a SegmentTable, now_ns: i64, limits: &'a Limits) -> Self {
-        let bytes = table.runs().map(|run| run.bytes).sum();
+        let bytes = table.staying_bytes(now_ns, limits.all_ns, limits.failed_ns);
         let mut expiry = Expiry { table, limits, now_ns, bytes, thin_bytes: 0, slow_bytes: 0 };
         for segment in table.runs().filter(|run| run.thinned_at.is_some()).flat_map(Run::segments) {
+            if expiry.due(&segment) != Due::Nothing {
+                continue;
+            }
             expiry.thin_bytes += if segment.thinned_at.is_some() { segment.summary.bytes } else { 0 };
             expiry.slow_bytes += if table.spares_slow(&segment) { segment.summary.bytes } else { 0 };
         }
         expiry
+    }
+
+    fn due(&self, segment: &Segment) -> Due {
+        segment.due(self.now_ns, self.limits.all_ns, self.limits.failed_ns)
     }
 
     fn is_crowded_without(&self, bytes: u64) -> bool {
@@ -164,32 +169,31 @@ impl<'a> Expiry<'a> {
     }
 
     fn of(&mut self, segment: &Segment) -> Option<Action> {
-        let (limits, is_thin) = (self.limits, segment.thinned_at.is_some());
-        let (age_ns, over_budget) = (self.now_ns.saturating_sub(segment.sealed_ns.max), self.bytes > limits.bytes);
-        let has_slow = self.table.spares_slow(segment);
-        let is_crowded_out = is_thin && self.is_crowded_without(self.slow_bytes);
-        let action = if is_crowded_out || age_ns > limits.failed_ns.max(limits.all_ns) {
+        let (limits, is_thin, has_slow) = (self.limits, segment.thinned_at.is_some(), self.table.spares_slow(segment));
+        match self.due(segment) {
+            Due::All if Due::of(segment.sealed_ns, self.now_ns, limits.failed_ns) == Due::All => {
+                return Some(Action::Drop);
+            }
+            Due::All => return Some(Action::Thin),
+            Due::Part { until_ns } if segment.first_sequence < segment.last_sequence => {
+                return Some(Action::Split { until_ns });
+            }
+            Due::Part { .. } => return None,
+            Due::Nothing => {}
+        }
+        let action = if is_thin && self.is_crowded_without(self.slow_bytes) {
             Action::Drop
         } else if has_slow && self.is_crowded_without(0) {
             Action::Strip
-        } else if !is_thin && (over_budget || age_ns > limits.all_ns) {
+        } else if !is_thin && self.bytes > limits.bytes {
             Action::Thin
         } else {
-            return self.split_of(segment);
+            return None;
         };
         self.bytes -= segment.summary.bytes;
         self.thin_bytes -= if is_thin { segment.summary.bytes } else { 0 };
         self.slow_bytes -= if has_slow { segment.summary.bytes } else { 0 };
         Some(action)
-    }
-
-    /// A segment that was merged under a longer retention may hold far older traces than its newest.
-    fn split_of(&self, segment: &Segment) -> Option<Action> {
-        let Limits { all_ns, failed_ns, .. } = *self.limits;
-        let kept_ns = if segment.thinned_at.is_some() { failed_ns.max(all_ns) } else { all_ns };
-        let until_ns = self.now_ns.saturating_sub(kept_ns);
-        let is_overdue = until_ns.saturating_sub(segment.sealed_ns.min) > kept_ns / SEGMENTS_MIN as i64;
-        (is_overdue && segment.first_sequence < segment.last_sequence).then_some(Action::Split { until_ns })
     }
 }
 
@@ -226,11 +230,11 @@ impl Limits {
     /// Whether these segments are together beyond one `share`th of what a segment may hold, in bytes or in time.
     fn is_reached(&self, segments: &[Segment], share: u64) -> bool {
         // Rounded, so that the plan does not change with every change in the default budget.
-        let bytes_max = SEGMENT_BYTES.min(1 << (self.bytes / SEGMENTS_MIN).max(1).ilog2());
+        let bytes_max = SEGMENT_BYTES.min(1 << (self.bytes / RETENTION_PARTS).max(1).ilog2());
         let kept_ns = if segments[0].thinned_at.is_some() { self.failed_ns } else { self.all_ns };
         let sealed_ns = segments.iter().fold(Bounds::default(), |all, segment| all.union(segment.sealed_ns));
         segments.iter().map(|segment| segment.summary.bytes).sum::<u64>() > bytes_max / share
-            || sealed_ns.max.abs_diff(sealed_ns.min) > kept_ns as u64 / SEGMENTS_MIN / share
+            || sealed_ns.max.abs_diff(sealed_ns.min) > kept_ns as u64 / RETENTION_PARTS / share
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod address_names;
 mod alerting;
+mod budget;
 mod command;
 mod controller;
 mod cost;
@@ -35,6 +36,7 @@ pub use alerting::{
     Alerting, AlertingCommand, Charge, Counted, EndReason, Ending, Harmed, Ill, Incident, Indicator, Receiver, Routing,
     Severity, Stage, Subject,
 };
+pub use budget::Allowance;
 pub use command::{
     Command, Decision, DormantHostStates, Heartbeat, Join, Progress, QuietStream, Rejection, Reply, Seal, Standing,
 };

@@ -10,7 +10,7 @@ use crate::{Catalog, Decision, State};
 pub struct Restoring {
     /// Tells the backup from any other: its cluster's id and its time.
     pub backup: (u64, i64),
-    /// How much of one copy of the traces the old cluster's budget allowed.
+    /// How much of one copy of the segments and parcels the old cluster's budget allowed.
     kept_bytes: u64,
     /// Of the old cluster's members.
     #[serde(default)]
@@ -21,7 +21,7 @@ impl State {
     pub fn begin_restore(&mut self, cluster_id: u64, addresses: Vec<String>) {
         let member = |&id| Member { id, address: String::new(), voter: false };
         let members = Vec::from_iter(self.known_nodes().iter().map(member));
-        let kept_bytes = self.budget_of_one_copy(&members).min(self.segments.totals().bytes);
+        let kept_bytes = self.budget_of_one_copy(&members).min(self.budgeted_bytes());
         self.restoring = Some(Restoring { backup: (cluster_id, self.now.time_ns), kept_bytes, addresses });
         (self.inherited_id, self.hosts.broke_off_ns) = (Some(cluster_id), Some(self.now.time_ns));
         self.decide(Decision {
@@ -48,7 +48,7 @@ impl State {
         self.inherited_id.is_some()
     }
 
-    /// How many bytes of the restored traces these members' budget would delete at once.
+    /// How many of the restored bytes these members' budget would delete at once.
     pub fn restored_bytes_over_budget(&self, members: &[Member]) -> u64 {
         self.restoring
             .as_ref()

@@ -132,7 +132,7 @@ impl Settings {
         members.iter().filter(|member| !self.is_witness(member.id))
     }
 
-    fn copies(&self, members: &[Member]) -> usize {
+    pub(crate) fn copies(&self, members: &[Member]) -> usize {
         copies_among(self.holders(members).count())
     }
 
@@ -204,19 +204,12 @@ impl State {
         self.kept(members).with(order, self.room(members, self.settings.granted_after(order)))
     }
 
-    /// What the budget and the disks would allow without this node, if that is too little for the traces.
+    /// What the budget and the disks would allow without this node, if that is too little for what is stored.
     pub fn budget_too_small_without(&self, node: NodeId, members: &[Member]) -> Option<u64> {
         let rest = Vec::from_iter(members.iter().filter(|member| member.id != node).cloned());
         let allowed = |members: &[Member]| self.kept(members).bytes.min(self.granted_room(members).drainable_bytes);
         let of_one_copy = |members: &[Member]| allowed(members) / self.settings.copies(members) as u64;
-        (of_one_copy(&rest) < of_one_copy(members).min(self.segments.totals().bytes)).then(|| allowed(&rest))
-    }
-
-    /// The budget, divided by as many copies as the traces really have.
-    pub fn budget_of_one_copy(&self, members: &[Member]) -> u64 {
-        let (budget, bytes) = (self.kept(members).bytes, self.segments.totals().bytes);
-        let held_bytes = self.blobs.bytes_held(bytes, self.settings.copies(members));
-        (u128::from(budget) * u128::from(bytes)).checked_div(held_bytes.into()).map_or(budget, |bytes| bytes as u64)
+        (of_one_copy(&rest) < of_one_copy(members).min(self.budgeted_bytes())).then(|| allowed(&rest))
     }
 
     fn granted_room(&self, members: &[Member]) -> Room {

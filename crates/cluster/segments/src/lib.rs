@@ -3,6 +3,7 @@
 //! What is inside a segment is the store's business. Only the bit packing is shared, since the table's entries use it too,
 //! and the table of spans from which a segment is written.
 
+mod ages;
 pub mod bits;
 mod codec;
 mod corrupt;
@@ -17,6 +18,7 @@ mod span_table;
 mod summary;
 mod table;
 
+pub use ages::{Due, RETENTION_PARTS};
 pub use codec::{EncodedSegment, SegmentCodec};
 pub use corrupt::Corrupt;
 pub use cursor::ExportCursor;

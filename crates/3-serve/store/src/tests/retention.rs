@@ -350,3 +350,20 @@ fn a_few_small_commits_among_large_ones_are_left_alone() {
         assert_eq!(table.runs().any(|run| run.may_merge), jobs > 0);
     }
 }
+
+#[test]
+fn no_failed_trace_goes_to_make_room_for_what_is_too_old_anyway() {
+    let (mut rig, short) = (Rig::new(36), Limits { all_ns: 10 * SECOND_NS, ..DEFAULTS });
+    (0..60).for_each(|_| rig.advance(SECOND_NS, 60));
+    rig.now_ns += 20 * SECOND_NS;
+    rig.tidy(&short);
+    let failed = |rig: &Rig| rig.export(&Filter { failed: Some(true), ..Filter::default() }).len();
+    let tight = Limits { bytes: rig.table().totals().bytes * 3 / 2, ..short };
+    (0..10).for_each(|_| rig.advance(SECOND_NS, 60));
+    let before = failed(&rig);
+    rig.now_ns += 20 * SECOND_NS;
+    assert!(rig.table().totals().bytes > tight.bytes);
+    plan(&rig.table(), rig.now_ns, &tight).iter().for_each(|job| _ = rig.apply(rig.prepare(job)));
+    rig.tidy(&tight);
+    assert_eq!(failed(&rig), before);
+}

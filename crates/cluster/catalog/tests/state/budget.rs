@@ -1,9 +1,12 @@
 //! The budget and the store while members come and go.
 
+use std::time::Duration;
+
 use reqpath_blobs::{BUCKET, NewBlob};
 use reqpath_catalog::*;
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
+use reqpath_records::SECOND_NS;
 use reqpath_segments::SegmentSummary;
 
 use crate::rig::Rig;
@@ -34,6 +37,28 @@ impl Rig {
     fn hold(&mut self, bytes: u64, copies: &[NodeId]) {
         let blob = NewBlob { bytes, copies: copies.to_vec(), ..self.blob() };
         self.state.blobs.admit(&blob).unwrap();
+    }
+
+    /// With a copy on each of three nodes. Segments are published, and parcels are received, at this moment.
+    fn store(&mut self, segments: &[u64], parcels: &[u64]) {
+        let blob = |rig: &mut Rig, bytes| NewBlob { bytes, copies: [1, 2, 3].map(NodeId).into(), ..rig.blob() };
+        for &bytes in segments {
+            let blob = blob(self, bytes);
+            self.state.blobs.admit(&blob).unwrap();
+            self.state.segments.add(blob.id, SegmentSummary { bytes, ..SegmentSummary::default() }, 0);
+        }
+        self.state.segments.publish(0, self.at.time_ns);
+        for &bytes in parcels {
+            let add = ParcelCommand::Add(blob(self, bytes), Parcel::default());
+            self.apply(Command::Parcels(add)).unwrap();
+        }
+    }
+
+    /// What one copy of the segments may take after this order, and how many parcels go.
+    fn shares_after(&mut self, order: RetentionOrder) -> (u64, usize) {
+        self.apply(Command::Settings(SettingsCommand::Retain(order))).unwrap();
+        let allowance = self.state.allowance(&members(&[1, 2, 3]));
+        (allowance.segment_bytes(&self.state), allowance.expired_parcels(&self.state).len())
     }
 
     fn may_work(&self, node: u64, place: Option<&str>, ids: &[u64]) -> bool {
@@ -195,4 +220,57 @@ fn a_removal_that_leaves_one_large_disk_goes_by_the_small_ones() {
 fn one_small_disk_of_three_does_not_lower_the_default_budget() {
     let budget = |disks| with_disks(disks).state.kept(&members(&[1, 2, 3])).bytes;
     assert_eq!(budget(&[1000, 1000, 100]), budget(&[1000, 1000, 1000]));
+}
+
+fn three_copies_of(bytes: u64) -> RetentionOrder {
+    RetentionOrder { disk_budget: Some(Budget::Bytes(3 * bytes)), ..RetentionOrder::default() }
+}
+
+#[test]
+fn parcels_use_what_segments_leave_and_never_take_over_a_tenth_from_them() {
+    let mut rig = with_disks(&[60_000; 3]);
+    rig.store(&[900], &[10; 100]);
+    let shares = [1900, 1500, 1000, 500].map(|bytes| rig.shares_after(three_copies_of(bytes)));
+    assert_eq!(shares, [(1710, 0), (1350, 40), (900, 90), (450, 95)]);
+}
+
+#[test]
+fn parcels_count_with_all_their_copies_though_there_is_no_segment() {
+    let mut rig = with_disks(&[60_000; 3]);
+    rig.store(&[], &[10; 100]);
+    assert_eq!([1000, 990].map(|bytes| rig.shares_after(three_copies_of(bytes)).1), [0, 1]);
+}
+
+#[test]
+fn neither_kind_gives_way_to_what_is_too_old_of_the_other() {
+    let mut rig = with_disks(&[60_000; 3]);
+    let order = RetentionOrder { all: Some(Duration::from_secs(60)), ..three_copies_of(1000) };
+    rig.store(&[5000], &[500]);
+    rig.at.time_ns += 100 * SECOND_NS;
+    rig.store(&[950], &[]);
+    assert_eq!(rig.shares_after(order), (1000, 1));
+    rig.at.time_ns += 100 * SECOND_NS;
+    rig.store(&[], &[500; 2]);
+    assert_eq!(rig.shares_after(order), (900, 1));
+}
+
+#[test]
+fn a_removal_that_would_cost_parcels_is_known_beforehand() {
+    let (mut rig, four) = (with_disks(&[600; 6]), members(&[1, 2, 3, 4]));
+    rig.store(&[500], &[40]);
+    assert_eq!(rig.state.budget_too_small_without(NodeId(4), &four), None);
+    rig.store(&[], &[1]);
+    assert_eq!(rig.state.budget_too_small_without(NodeId(4), &four), Some(1620));
+}
+
+#[test]
+fn a_restore_knows_what_its_budget_would_delete_of_both_kinds() {
+    let mut rig = with_disks(&[60_000; 3]);
+    rig.store(&[900], &[100]);
+    rig.state.begin_restore(1, Vec::new());
+    for (bytes, over) in [(1000, 0), (920, 80)] {
+        let order = RetentionOrder { disk_budget: Some(Budget::Bytes(bytes)), ..RetentionOrder::default() };
+        rig.apply(Command::Settings(SettingsCommand::Retain(order))).unwrap();
+        assert_eq!(rig.state.restored_bytes_over_budget(&members(&[1, 2, 3])), over);
+    }
 }
