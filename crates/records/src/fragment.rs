@@ -241,6 +241,9 @@ pub struct HostProgress {
     pub blind_spots: Vec<BlindSpot>,
     /// The agent said that it was stopping.
     pub last: bool,
+    /// Of the worker that tells this. Each later owner of the host has a higher one. A linker leaves it to its owner.
+    #[serde(skip)]
+    pub tenure: u64,
 }
 
 impl HostProgress {
@@ -258,6 +261,7 @@ impl HostProgress {
             idle_periods,
             blind_spots,
             last,
+            tenure: 0,
         }
     }
 }

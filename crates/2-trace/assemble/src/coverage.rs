@@ -78,8 +78,20 @@ pub(crate) struct News {
 }
 
 impl News {
-    pub fn is_empty(&self) -> bool {
-        self.hosts.is_empty() && self.watermarks.is_none()
+    /// Empty if there is none.
+    pub fn encode(&self) -> Vec<u8> {
+        if self.hosts.is_empty() && self.watermarks.is_none() {
+            return Vec::new();
+        }
+        let tenures = Vec::from_iter(self.hosts.iter().map(|progress| progress.tenure));
+        postcard::to_stdvec(&(self, tenures)).expect("news serializes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut news, rest) = postcard::take_from_bytes::<News>(bytes)?;
+        let tenures: Vec<u64> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+        news.hosts.iter_mut().zip(tenures).for_each(|(progress, tenure)| progress.tenure = tenure);
+        Ok(news)
     }
 
     /// They must be told no sooner than the rest.
@@ -119,6 +131,9 @@ struct Told {
     linked_ns: i64,
     stopped_ns: Option<i64>,
     is_declared: bool,
+    /// Of the owner that told it, and whether that is this worker.
+    tenure: u64,
+    is_from_here: bool,
 }
 
 /// What the catalog has said of a host.
@@ -168,6 +183,16 @@ impl Host {
         self.seen_ns.is_some_and(|(first_ns, last_ns)| last_ns - first_ns > WATCHED_NS_MIN)
     }
 
+    /// Only then may this worker speak for it. A checkpoint also has records of hosts that others go on linking.
+    fn is_told_here(&self) -> bool {
+        self.told.is_some_and(|told| told.is_from_here)
+    }
+
+    /// Owners' messages take different ways, so an earlier owner's can come last.
+    fn has_later_owner_than(&self, progress: &Progress) -> bool {
+        self.told.is_some_and(|told| told.tenure > progress.tenure)
+    }
+
     /// Whether its cohort's watermark says all that the other workers need of this.
     fn expects(&self, progress: &Progress) -> bool {
         let is_near = |(old, new): (ClockAnchor, ClockAnchor)| {
@@ -177,12 +202,12 @@ impl Host {
         };
         self.cohort.is_some()
             && self.anchor.zip(progress.anchor).map_or(self.anchor == progress.anchor, is_near)
-            && self.told.is_some_and(|told| told.is_declared == progress.is_declared)
+            && self.told.is_some_and(|told| (told.is_declared, told.tenure) == (progress.is_declared, progress.tenure))
             && progress.reported_ns >= self.own_reported_ns
             && (progress.last, progress.unlinked_s, progress.uncovered.len()) == (false, 0, 0)
     }
 
-    fn hear(&mut self, progress: &Progress, [now_ns, uptime_ns]: [i64; 2], clocks: &mut Clocks) {
+    fn hear(&mut self, progress: &Progress, is_from_here: bool, [now_ns, uptime_ns]: [i64; 2], clocks: &mut Clocks) {
         let &Progress { host: name, reported_ns: own_ns, unlinked_s, age_ns, anchor, last, is_declared, .. } = progress;
         // Each view is told again how far a dead agent came, which is no sign of life.
         if self.told.is_some() || own_ns != self.own_reported_ns {
@@ -195,7 +220,8 @@ impl Host {
         let reported_ns = if last { i64::MAX } else { surely_ns };
         let unlinked_ns = i64::from(unlinked_s) * SECOND_NS;
         let linked_ns = if unlinked_s == 0 { reported_ns } else { surely_ns.saturating_sub(unlinked_ns) };
-        self.told = Some(Told { reported_ns, linked_ns, stopped_ns: last.then_some(by_anchor_ns), is_declared });
+        let (stopped_ns, tenure) = (last.then_some(by_anchor_ns), progress.tenure);
+        self.told = Some(Told { reported_ns, linked_ns, stopped_ns, is_declared, tenure, is_from_here });
         if !self.was_ever_told && self.listing.is_some_and(|it| it.since_ns > now_ns.saturating_sub(GIVEN_UP_AFTER_NS))
         {
             self.first_report_ns = by_anchor_ns.min(now_ns);
@@ -279,11 +305,16 @@ impl Coverage {
 
     fn hear_own_host(&mut self, progress: &Progress, clocks: &mut Clocks) {
         let name = progress.host;
+        if self.host(name).is_some_and(|host| host.has_later_owner_than(progress)) {
+            // Only its holes are still news.
+            self.news.hosts.extend((!progress.uncovered.is_empty()).then(|| progress.clone()));
+            return;
+        }
         let taken_over = || self.in_cohorts.remove(name).map_or(Host::UNHEARD, |(_, it)| Host { cohort: None, ..it });
         let host = self.hosts.get_or_insert_with(name, taken_over);
         let (is_news, is_first) = (!host.expects(progress), host.told.is_none());
         clocks.release(name);
-        host.hear(progress, [self.now_ns, self.uptime_ns], clocks);
+        host.hear(progress, true, [self.now_ns, self.uptime_ns], clocks);
         if is_news {
             (host.is_own, host.cohort, host.anchor) = (true, None, progress.anchor);
             // A worker may be new in this view.
@@ -296,12 +327,12 @@ impl Coverage {
         let (time_ns, uptime_ns) = (self.now_ns, self.uptime_ns);
         for progress @ Progress { host: name, cohort, .. } in &hosts {
             self.lapses.note(*name, &progress.uncovered);
-            // As a host changes hands, only the worker that has put it in a cohort takes it out.
-            if cohort.is_none() && self.in_cohorts.get(*name).is_some_and(|&(worker_id, _)| worker_id != from) {
+            let mut host = self.host(*name).unwrap_or(Host::UNHEARD);
+            if host.has_later_owner_than(progress) {
                 continue;
             }
-            let mut host = self.host(*name).unwrap_or(Host::UNHEARD);
-            if host.cohort.take().is_some() && host.is_own {
+            // Workers that have yet to hear its next owner must not carry it on with this one's cohort.
+            if host.cohort.take().is_some() && host.is_told_here() {
                 self.news.hosts.push(host.restate(*name, time_ns));
             }
             // As a host changes hands, either owner can hear of an earlier time than it has linked itself.
@@ -310,7 +341,7 @@ impl Coverage {
             } else if let Some(anchor) = progress.anchor.filter(|_| host.is_own) {
                 clocks.hold_against(*name, anchor);
             }
-            host.hear(progress, [time_ns, uptime_ns], clocks);
+            host.hear(progress, false, [time_ns, uptime_ns], clocks);
             (host.is_own, host.cohort, host.anchor) = (false, *cohort, progress.anchor);
             if cohort.is_some() {
                 self.hosts.remove(*name);

@@ -19,13 +19,16 @@ pub(crate) struct Progress {
     pub last: bool,
     pub is_declared: bool,
     pub uncovered: Vec<Uncovered>,
+    /// It follows the rest of the [news](crate::coverage::News).
+    #[serde(skip)]
+    pub tenure: u64,
 }
 
 impl Progress {
     pub fn of(progress: &HostProgress, unlinked_s: u32) -> Self {
-        let &HostProgress { host, linked_ns: reported_ns, anchor, last, is_declared, .. } = progress;
-        let uncovered = progress.uncovered.clone();
-        Progress { host, reported_ns, unlinked_s, age_ns: 0, cohort: None, anchor, last, is_declared, uncovered }
+        let &HostProgress { host, linked_ns: reported_ns, anchor, last, is_declared, tenure, .. } = progress;
+        let (age_ns, cohort, uncovered) = (0, None, progress.uncovered.clone());
+        Progress { host, reported_ns, unlinked_s, age_ns, cohort, anchor, last, is_declared, uncovered, tenure }
     }
 
     /// The cluster time up to which the host has reported, by its anchor alone.

@@ -126,7 +126,9 @@ pub(crate) async fn run(pipeline: Arc<Pipeline>) -> Result<()> {
             for former in std::mem::take(&mut announcement.former_clocks) {
                 pipeline.tell_assembler(Input::FormerClock(announcement.host, former));
             }
-            pipeline.tell_assembler(Input::Announced(host_state.finish_announcing(announcement, now)));
+            let mut announced = host_state.finish_announcing(announcement, now);
+            announced.iter_mut().for_each(|it| it.progress.tenure = host_states.tenure(it.progress.host));
+            pipeline.tell_assembler(Input::Announced(announced));
         }
 
         let pacing = backlog::survey(host_states, &unloaded_hosts(&pipeline, host_states), others.shipped_ns, now);
@@ -304,7 +306,10 @@ fn choose_announcements(
         .collect()
 }
 
-fn finish(pipeline: &Pipeline, host_states: &mut HostStates, done: Done, now: Moment) {
+fn finish(pipeline: &Pipeline, host_states: &mut HostStates, mut done: Done, now: Moment) {
+    if let Some(linked) = done.output.as_mut().and_then(|output| output.linked.as_mut()) {
+        linked.progress.tenure = host_states.tenure(done.host);
+    }
     // The host may have been forgotten meanwhile.
     let Some(host_state) = host_states.hosts.get_mut(&done.host).filter(|host_state| host_state.work.is_running())
     else {

@@ -71,8 +71,8 @@ impl Host {
     pub(super) fn restate(&self, host: Name, now_ns: i64) -> Progress {
         let &Host { own_reported_ns: reported_ns, cohort, anchor, .. } = self;
         let (age_ns, is_declared) = (now_ns.saturating_sub(self.heard_ns), self.told.is_some_and(|it| it.is_declared));
-        let (unlinked_s, last, uncovered) = Default::default();
-        Progress { host, reported_ns, unlinked_s, age_ns, cohort, anchor, last, is_declared, uncovered }
+        let ((unlinked_s, last, uncovered), tenure) = (Default::default(), self.told.map_or(0, |it| it.tenure));
+        Progress { host, reported_ns, unlinked_s, age_ns, cohort, anchor, last, is_declared, uncovered, tenure }
     }
 
     /// Another worker's host, moved on as far as its cohort.

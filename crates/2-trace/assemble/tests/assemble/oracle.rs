@@ -125,8 +125,8 @@ impl Oracle {
             uncovered,
             is_declared,
             idle_periods,
-            blind_spots: Vec::new(),
             last,
+            ..HostProgress::new(host)
         };
         Linked { fragments, unfinished, still_unfinished, ..Linked::with(progress) }
     }

@@ -312,6 +312,11 @@ impl<H: Holder> HostStates<H> {
             .extend(gone.map(|(host, host_state)| (host, host_state.doubt)).filter(|(_, doubt)| doubt.covers(0)));
     }
 
+    /// That of the host's partition.
+    pub fn tenure(&self, host: Name) -> u64 {
+        self.host_partitions.get(&HostPartition::of(host)).map_or(0, |kept| kept.tenure)
+    }
+
     /// Whether a trace with this span as its root may be later than it looks.
     pub fn doubts(&self, host: Name, root_ordinal: u64) -> bool {
         let doubt = self.hosts.get(&host).map(|host_state| &host_state.doubt).or_else(|| self.lent_doubts.get(&host));
