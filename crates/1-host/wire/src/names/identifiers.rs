@@ -25,18 +25,20 @@ const PRIVATE_DOMAINS: &str = "internal local lan corp localdomain localhost tes
 /// What follows these is somebody's name, as after a route's `users`.
 const GROUPS: &str = "tenant org team room workspace";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Spelling {
     /// A table or a topic. The first of several parts is often a tenant.
     Resource,
-    /// What stands before a table's name, which may be a tenant as a whole.
+    /// A column, or a label. A tenant stands in it only as a word of its table, which the caller must look for.
+    Column,
+    /// What stands before a table's name. Any of its parts may be a tenant.
     Schema,
     /// It can be a value as a whole, and a program may have any number.
     Key,
     Host,
     /// It is under the domain of the agent's own Kubernetes cluster.
     ClusterHost,
-    /// It is not made while a program runs, as a column's name is not, so each part may be any word.
+    /// It is not made while a program runs, as an operation's name is not, so each part may be any word.
     Code,
 }
 
@@ -78,6 +80,7 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, words: &mut Word
             _ if main.contains(&offset) => main_place,
             Follows::Owner => Place::Owned,
             Follows::Collection if !is_host => Place::Doubtful,
+            _ if spelling == Spelling::Schema => Place::Doubtful,
             _ => Place::Plain,
         };
         let mut shown = match part {
@@ -137,6 +140,7 @@ fn main_part(text: &[u8], spelling: Spelling) -> (Range<usize>, Place) {
     let first = 0..1 + text.iter().take_while(|byte| SEPARATORS.contains(byte)).count();
     let has_more = text.get(first.end..).is_some_and(|rest| rest.iter().any(|byte| SEPARATORS.contains(byte)));
     match spelling {
+        Spelling::Column => (first, Place::Plain),
         Spelling::Resource | Spelling::Key => (first, if has_more { Place::Doubtful } else { Place::Plain }),
         Spelling::Schema => (first, Place::Doubtful),
         Spelling::Host | Spelling::ClusterHost => own_label(text, spelling == Spelling::ClusterHost),
@@ -175,7 +179,8 @@ fn is_numbered(part: &[u8], spelling: Spelling) -> bool {
     let [stem @ .., b'0'..=b'9'] = part else { return false };
     let is_short = (1..=SHORT_WORD_BYTES).contains(&stem.len()) && stem.iter().all(u8::is_ascii_lowercase);
     let stem = stem.strip_suffix(b"V").unwrap_or(stem);
-    is_short || (spelling == Spelling::Code && !stem.is_empty() && vocabulary::classify(stem) <= Class::Common)
+    let is_code = matches!(spelling, Spelling::Code | Spelling::Column);
+    is_short || (is_code && !stem.is_empty() && vocabulary::classify(stem) <= Class::Common)
 }
 
 #[cfg(test)]

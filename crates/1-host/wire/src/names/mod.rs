@@ -61,6 +61,14 @@ pub(crate) enum Subject {
     Operation,
 }
 
+/// All that is remembered of what the rules have decided, by the hash of what it was made from. New rules drop it, so a
+/// parser keeps no name for a later call, and asks again.
+#[derive(Default)]
+struct Recent {
+    subjects: FxHashMap<u64, Name>,
+    statements: FxHashMap<u64, Option<Name>>,
+}
+
 pub struct Names {
     pub(crate) routes: Routes,
     pub(crate) words: Words,
@@ -69,8 +77,7 @@ pub struct Names {
     /// By [`Subject`].
     subjects: [Budget; 5],
     statements: Budget,
-    /// Names with a subject, by the hash of what they were made from.
-    recent: FxHashMap<u64, Name>,
+    recent: Recent,
     /// The requests of each route that hides a word, since they were last taken.
     unnamed: FxHashMap<Name, u64>,
     text: String,
@@ -96,7 +103,7 @@ impl Names {
             rpcs,
             subjects,
             statements,
-            recent: FxHashMap::default(),
+            recent: Recent::default(),
             unnamed: FxHashMap::default(),
             text: String::new(),
             services_suffix: None,
@@ -111,7 +118,7 @@ impl Names {
     /// What has been learned of routes stays.
     pub fn set_rules(&mut self, patterns: Vec<RoutePattern>, words: WordRules) {
         (self.routes.patterns, self.words.rules) = (patterns, words);
-        self.recent.clear();
+        self.recent = Recent::default();
     }
 
     pub fn take_unnamed_routes(&mut self) -> Vec<(Name, u64)> {
@@ -128,7 +135,7 @@ impl Names {
     pub fn set_cluster_domain(&mut self, domain: &str) {
         let suffix = Some(format!(".svc.{}", domain.trim_end_matches('.').to_ascii_lowercase()));
         if std::mem::replace(&mut self.services_suffix, suffix) != self.services_suffix {
-            self.recent.clear();
+            self.recent = Recent::default();
         }
     }
 
@@ -141,7 +148,7 @@ impl Names {
     /// Such as `find shipments`, with the subject's values hidden. A host stands alone.
     pub(crate) fn of(&mut self, operation: &'static str, kind: Subject, subject: &[u8]) -> Name {
         let key = xxh3_64_with_seed(subject, xxh3_64(operation.as_bytes()) ^ kind as u64);
-        if let Some(name) = self.recent.get(&key) {
+        if let Some(name) = self.recent.subjects.get(&key) {
             return *name;
         }
         self.text.clear();
@@ -159,15 +166,18 @@ impl Names {
         };
         write_identifier(subject, spelling, &mut self.words, &mut self.text);
         let Some(name) = self.subjects[kind as usize].name(&self.text) else { return operation.into() };
-        if self.recent.len() >= RECENT_MAX {
-            self.recent.clear();
+        if self.recent.subjects.len() >= RECENT_MAX {
+            self.recent.subjects.clear();
         }
-        *self.recent.entry(key).or_insert(name)
+        *self.recent.subjects.entry(key).or_insert(name)
     }
 
-    /// The text must hold no values.
-    pub(crate) fn statement(&mut self, shape: &str) -> Option<Name> {
-        self.statements.name(shape)
+    /// `key` stands for what `write` makes the text from. The text must hold no values.
+    pub(crate) fn statement(&mut self, key: u64, write: impl FnOnce(&mut Words) -> String) -> Option<Name> {
+        if self.recent.statements.len() >= RECENT_MAX {
+            self.recent.statements.clear();
+        }
+        *self.recent.statements.entry(key).or_insert_with(|| self.statements.name(&write(&mut self.words)))
     }
 
     pub(crate) fn http(&mut self, method: &[u8], target: &[u8], visit: Visit) -> (Name, Option<Ticket>) {

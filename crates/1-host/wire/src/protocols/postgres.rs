@@ -166,13 +166,13 @@ impl Postgres {
             b'P' => {
                 let is_cut = is_cut(second, first.len() + 1);
                 let statement = self.prepared.read(second, is_cut, Dialect::Postgres, calls.findings);
-                self.prepared.insert(first, statement);
+                self.prepared.insert(first, statement.clone());
                 // A packet that is cut short hides the Bind that nearly always follows an unnamed statement.
                 let statement = if first.is_empty() { statement } else { statement.preparation() };
                 unnamed.into_iter().for_each(|call| statement.name(call));
             }
             b'B' if let Some(call) = unnamed => {
-                self.prepared.get(second).name(call);
+                self.prepared.get(second, calls.findings).name(call);
                 call.tag = if sql::is_preamble(call.method.as_str()) { 0 } else { NAMED };
             }
             b'C' => first.strip_prefix(b"S").into_iter().for_each(|statement| self.prepared.remove(statement)),

@@ -2,7 +2,7 @@
 
 const UUID_BYTES: usize = 36;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Dialect {
     Postgres,
     Mysql,
@@ -136,6 +136,11 @@ impl<'a> Lexer<'a> {
         (self.is_cut || self.rest.len() >= UUID_BYTES) && self.rest.iter().take(UUID_BYTES).enumerate().all(fits)
     }
 
+    fn number(&mut self) -> Token<'a> {
+        self.take_while(|byte| is_in_word(byte) || *byte == b'.');
+        Token::Literal
+    }
+
     fn token(&mut self) -> Option<Token<'a>> {
         let is_mysql = self.dialect == Dialect::Mysql;
         let is_transact = self.dialect == Dialect::Transact;
@@ -152,7 +157,9 @@ impl<'a> Lexer<'a> {
             b'`' if is_mysql => self.quoted(false).map(Token::Quoted),
             b'\'' | b'"' => self.quoted(false).map(|_| Token::Literal),
             b'$' if !is_mysql && !is_transact => self.dollar().map(|()| Token::Literal),
-            b'0'..=b'9' => Some(self.take_while(|byte| is_in_word(byte) || *byte == b'.')).map(|_| Token::Literal),
+            // Transact-SQL's money, such as `$12.50`. With a space or a sign, its number is the next token.
+            b'$' if is_transact && !self.rest.get(1).is_some_and(u8::is_ascii_alphabetic) => Some(self.number()),
+            b'0'..=b'9' => Some(self.number()),
             first if is_in_word(&first) => {
                 let word = self.take_while(is_in_word);
                 let is_prefix = word.len() == 1 || first == b'_';

@@ -1,28 +1,32 @@
 //! Names a statement by its verb and table, and gives its shape, in which no literal or comment is left.
 
+mod batch;
 mod lexer;
+mod outline;
 mod prepared;
 mod shape;
 #[cfg(test)]
 mod tests;
 
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::sync::Arc;
 
 use reqpath_records::Name;
-use rustc_hash::{FxHashMap, FxHasher};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHasher};
 
 pub(crate) use self::lexer::Dialect;
 use self::lexer::{Lexer, Token};
+use self::outline::Outline;
 pub(crate) use self::prepared::Prepared;
-use self::shape::Outline;
+use self::shape::Shape;
 use crate::names::Subject;
-use crate::{Call, Findings};
+use crate::{Call, Findings, Names};
 
 /// How much of a statement is read. A mapper lists every column before the table.
 pub(crate) const STATEMENT_BYTES_MAX: usize = 8192;
 /// How much of a message holds that, behind a statement's name or its attributes.
 pub(crate) const MESSAGE_HEAD_BYTES: usize = STATEMENT_BYTES_MAX + 2048;
-const RECENT_MAX: usize = 8192;
+const RECENT_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) const OTHER: &str = "SQL";
 pub(crate) const EXECUTE: &str = "EXECUTE";
@@ -33,10 +37,20 @@ const VERBS: &str = "SELECT INSERT UPDATE DELETE BEGIN COMMIT ROLLBACK WITH SET 
     COPY CREATE ALTER DROP TRUNCATE GRANT REVOKE EXPLAIN ANALYZE VACUUM SAVEPOINT RELEASE PREPARE EXECUTE DEALLOCATE \
     DECLARE FETCH CLOSE LISTEN UNLISTEN NOTIFY LOCK UNLOCK DISCARD RESET USE DO LOAD DESCRIBE VALUES REFRESH EXEC";
 
-#[derive(Clone, Copy)]
+/// A call's names, under the rules of the moment. Only its template may be kept for later calls.
+#[derive(Clone)]
 pub(crate) struct Statement {
     pub method: Name,
     shape: Option<Name>,
+    template: Option<Arc<Template>>,
+}
+
+/// What a statement's names are made from. It holds no literal, and does not depend on the rules.
+pub(crate) struct Template {
+    verb: &'static str,
+    table: Box<[u8]>,
+    /// With its hash.
+    shape: Option<(u64, Shape)>,
 }
 
 impl From<&'static str> for Statement {
@@ -47,34 +61,57 @@ impl From<&'static str> for Statement {
 
 /// By the hash of their tokens.
 #[derive(Default)]
-struct Recent(FxHashMap<u64, Statement>);
+struct Recent {
+    templates: FxHashMap<u64, Arc<Template>>,
+    bytes: usize,
+}
 
-impl Statement {
-    pub fn named(method: Name) -> Statement {
-        Statement { method, shape: None }
-    }
-
-    /// Of several in one text, the first that does any work. `is_cut` says that the text may go on.
-    pub fn read(text: &[u8], is_cut: bool, dialect: Dialect, findings: &mut Findings) -> Statement {
-        let (lexer, mut hasher) = (lexer(text, is_cut, dialect), FxHasher::default());
-        lexer.clone().for_each(|token| token.hash(&mut hasher));
-        if let Some(statement) = findings.shared::<Recent>().0.get(&hasher.finish()) {
-            return *statement;
-        }
-        let tokens: Vec<_> = lexer.collect();
-        let statements = tokens.split(|(_, token)| *token == Token::Sign(b';')).filter(|tokens| !tokens.is_empty());
-        let statements = statements.map(without_settings);
-        let mut statements = statements.map(|tokens| (tokens, first_verb(tokens.iter().copied()).unwrap_or(OTHER)));
+impl Template {
+    /// Of several statements, the first that does any work.
+    fn of(lexer: Lexer) -> Template {
+        let (dialect, tokens) = (lexer.dialect, Vec::from_iter(lexer));
+        let with_verb = |tokens| (tokens, first_verb(<[_]>::iter(tokens).copied()).unwrap_or(OTHER));
+        let mut statements = batch::statements(&tokens, dialect).map(with_verb);
         let work = statements.clone().find(|(_, verb)| !is_preamble(verb) && *verb != OTHER);
         let (tokens, verb) = work.or(statements.next()).unwrap_or((&[], OTHER));
         let outline = Outline::new(tokens, verb);
-        let method = findings.names.of(outline.verb, Subject::Table, outline.table().unwrap_or_default());
-        let shape = outline.shape(&mut findings.names.words).and_then(|shape| findings.names.statement(&shape));
-        let Recent(recent) = findings.shared();
-        if recent.len() >= RECENT_MAX {
-            recent.clear();
+        let shape = Shape::of(&outline).map(|shape| (FxBuildHasher.hash_one(&shape), shape));
+        Template { verb: outline.verb, table: outline.table().unwrap_or_default().into(), shape }
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<Template>() + self.table.len() + self.shape.as_ref().map_or(0, |(_, shape)| shape.heap_bytes())
+    }
+}
+
+impl Statement {
+    pub fn named(method: Name) -> Statement {
+        Statement { method, shape: None, template: None }
+    }
+
+    /// `is_cut` says that the text may go on.
+    pub fn read(text: &[u8], is_cut: bool, dialect: Dialect, findings: &mut Findings) -> Statement {
+        let (lexer, mut hasher) = (lexer(text, is_cut, dialect), FxHasher::default());
+        dialect.hash(&mut hasher);
+        lexer.clone().for_each(|token| token.hash(&mut hasher));
+        let recent = findings.shared::<Recent>();
+        if recent.bytes >= RECENT_BYTES_MAX {
+            *recent = Recent::default();
         }
-        *recent.entry(hasher.finish()).or_insert(Statement { method, shape })
+        let template = recent.templates.entry(hasher.finish()).or_insert_with(|| {
+            let template = Template::of(lexer);
+            recent.bytes += template.bytes();
+            Arc::new(template)
+        });
+        Statement::of(Some(template.clone()), &mut findings.names)
+    }
+
+    /// A statement that was prepared before the capture began has no template, and only a general name.
+    pub fn of(template: Option<Arc<Template>>, names: &mut Names) -> Statement {
+        let Some(template) = template else { return EXECUTE.into() };
+        let method = names.of(template.verb, Subject::Table, &template.table);
+        let shape = template.shape.as_ref().and_then(|(key, shape)| names.statement(*key, |words| shape.write(words)));
+        Statement { method, shape, template: Some(template) }
     }
 
     /// For the call that only prepares it.
@@ -82,17 +119,9 @@ impl Statement {
         Statement { method: PREPARE.into(), ..self }
     }
 
-    pub fn name(self, call: &mut Call) {
+    pub fn name(&self, call: &mut Call) {
         (call.method, call.statement) = (self.method, self.shape);
     }
-}
-
-/// MariaDB's `SET STATEMENT name = value FOR query` holds a query, as when a driver sets its timeout.
-fn without_settings<'a, 'b>(tokens: &'a [(bool, Token<'b>)]) -> &'a [(bool, Token<'b>)] {
-    let [(_, first), (_, second), rest @ ..] = tokens else { return tokens };
-    let has_settings = first.among("SET").is_some() && second.among("STATEMENT").is_some();
-    let end = has_settings.then(|| rest.iter().position(|(_, token)| token.among("FOR").is_some())).flatten();
-    end.map(|end| &rest[end + 1..]).filter(|query| !query.is_empty()).map_or(tokens, without_settings)
 }
 
 fn lexer(text: &[u8], is_cut: bool, dialect: Dialect) -> Lexer<'_> {

@@ -1,11 +1,12 @@
 //! A connection's prepared statements, by a hash of the statement's name or id.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::lexer::Token;
-use super::{Dialect, EXECUTE, PREPARE, Statement, lexer};
+use super::{Dialect, EXECUTE, PREPARE, Statement, Template, lexer};
 use crate::Findings;
 
 const GENERATION_MAX: usize = 1024;
@@ -13,29 +14,67 @@ const GENERATION_MAX: usize = 1024;
 /// When the newer generation is full, the older is dropped. A statement that is in use moves to the newer.
 #[derive(Default)]
 pub(crate) struct Prepared {
-    newer: FxHashMap<u64, Statement>,
-    older: FxHashMap<u64, Statement>,
+    newer: Generation,
+    older: Generation,
+}
+
+#[derive(Default)]
+struct Generation {
+    /// Each with this connection's share of its bytes.
+    templates: FxHashMap<u64, (Arc<Template>, usize)>,
+    bytes: usize,
+}
+
+impl Generation {
+    fn remove(&mut self, key: u64) -> Option<Arc<Template>> {
+        let (template, bytes) = self.templates.remove(&key)?;
+        self.bytes -= bytes;
+        Some(template)
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.templates.capacity() * (size_of::<(u64, (Arc<Template>, usize))>() + 4) + self.bytes
+    }
 }
 
 impl Prepared {
     pub fn insert(&mut self, name: &[u8], statement: Statement) {
-        if self.newer.len() >= GENERATION_MAX {
+        self.set(name, statement.template);
+    }
+
+    pub fn copy(&mut self, from: &[u8], to: &[u8]) {
+        let template = self.template(from);
+        self.set(to, template);
+    }
+
+    fn set(&mut self, name: &[u8], template: Option<Arc<Template>>) {
+        self.remove(name);
+        template.into_iter().for_each(|template| self.keep(FxBuildHasher.hash_one(name), template));
+    }
+
+    fn keep(&mut self, key: u64, template: Arc<Template>) {
+        if self.newer.templates.len() >= GENERATION_MAX {
             self.older = std::mem::take(&mut self.newer);
         }
-        self.newer.insert(FxBuildHasher.hash_one(name), statement);
+        let bytes = template.bytes() / Arc::strong_count(&template);
+        self.newer.bytes += bytes;
+        self.newer.templates.insert(key, (template, bytes));
     }
 
     pub fn remove(&mut self, name: &[u8]) {
         let key = FxBuildHasher.hash_one(name);
-        self.newer.remove(&key);
-        self.older.remove(&key);
+        self.newer.remove(key);
+        self.older.remove(key);
     }
 
-    /// A statement that was prepared before the capture began has only a general name.
-    pub fn get(&mut self, name: &[u8]) -> Statement {
+    pub fn template(&mut self, name: &[u8]) -> Option<Arc<Template>> {
         let key = FxBuildHasher.hash_one(name);
-        let found = self.newer.get(&key).copied();
-        found.or_else(|| self.older.remove(&key).inspect(|old| self.insert(name, *old))).unwrap_or(EXECUTE.into())
+        let found = self.newer.templates.get(&key).map(|(template, _)| template.clone());
+        found.or_else(|| self.older.remove(key).inspect(|old| self.keep(key, old.clone())))
+    }
+
+    pub fn get(&mut self, name: &[u8], findings: &mut Findings) -> Statement {
+        Statement::of(self.template(name), &mut findings.names)
     }
 
     /// Reads a query, which may itself prepare, run or free a statement.
@@ -50,7 +89,7 @@ impl Prepared {
             _ => return statement,
         };
         match verb {
-            EXECUTE => return self.get(&name),
+            EXECUTE => return self.get(&name, findings),
             PREPARE if tokens.any(|(_, token)| token.among("AS").is_some()) => {
                 self.insert(&name, Statement::read(tokens.rest, tokens.is_cut, dialect, findings));
             }
@@ -62,6 +101,6 @@ impl Prepared {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        (self.newer.capacity() + self.older.capacity()) * (size_of::<(u64, Statement)>() + 4)
+        self.newer.heap_bytes() + self.older.heap_bytes()
     }
 }

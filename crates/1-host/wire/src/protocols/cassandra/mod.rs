@@ -61,7 +61,7 @@ impl<'a> Query<'a> {
     fn statement(&self, findings: &mut Findings) -> Statement {
         match *self {
             Query::Text { text, is_cut } => Statement::read(text, is_cut, Dialect::Cql, findings),
-            Query::Id(id) => findings.shared::<Statements>().0.get(id),
+            Query::Id(id) => Statement::of(findings.shared::<Statements>().0.template(id), &mut findings.names),
         }
     }
 }
@@ -156,8 +156,8 @@ impl Cassandra {
             OPTIONS => "OPTIONS".into(),
             REGISTER => "REGISTER".into(),
             AUTH_RESPONSE => sql::LOGIN.into(),
-            PREPARE => read.unwrap_or(sql::OTHER.into()).preparation(),
-            _ => read.unwrap_or(sql::OTHER.into()),
+            PREPARE => read.clone().unwrap_or(sql::OTHER.into()).preparation(),
+            _ => read.clone().unwrap_or(sql::OTHER.into()),
         };
         self.preparing.remove(&stream);
         let has_room = self.preparing.len() < PREPARING_MAX;

@@ -25,7 +25,7 @@ const CUSTOM_BYTES_MAX: usize = 80;
 const CALLER_HEADERS: [&str; 4] = ["authorization", "cookie", "x-forwarded-for", "x-real-ip"];
 const GRPC_STATUS_MAX: u64 = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 enum Key {
     Method,
     Path,
@@ -36,10 +36,9 @@ enum Key {
     GrpcTimeout,
     /// One of [`CALLER_HEADERS`].
     Caller(u8),
-    /// The application's own, which may hold an id.
-    Custom,
-    /// One that people search by.
-    Id(Holds),
+    /// The application's own. The rules say whether people search by it, and may change while it is in the table.
+    Custom(Arc<[u8]>),
+    Location,
     Other,
     Unknown,
 }
@@ -81,7 +80,7 @@ impl Fields {
         self.of_caller[CALLER_HEADERS.iter().position(|known| *known == name)?].as_deref()
     }
 
-    fn add(&mut self, Entry { key, value }: Entry) {
+    fn add(&mut self, Entry { key, value }: Entry, rules: &IdRules) {
         let number = || value.as_deref().and_then(decimal);
         match key {
             Key::Method => self.method = value,
@@ -104,13 +103,18 @@ impl Fields {
                 self.ids.extend(value.clone().filter(|_| index >= 2).map(|value| (Holds::Addresses, value)));
                 self.of_caller[usize::from(index)] = value;
             }
-            Key::Id(holds) => {
-                self.custom.extend(value.clone().filter(|value| holds.is_own() && value.len() < CUSTOM_BYTES_MAX));
-                self.ids.extend(value.filter(|value| value.len() < VALUE_BYTES_MAX).map(|value| (holds, value)));
-            }
-            Key::Custom => self.custom.extend(value),
+            Key::Location => self.add_id(Holds::Target, value),
+            Key::Custom(name) => match rules.what_is_in(&name) {
+                Some(holds) => self.add_id(holds, value),
+                None => self.custom.extend(value.filter(|value| value.len() < CUSTOM_BYTES_MAX)),
+            },
             Key::Other => {}
         }
+    }
+
+    fn add_id(&mut self, holds: Holds, value: Option<Arc<[u8]>>) {
+        self.custom.extend(value.clone().filter(|value| holds.is_own() && value.len() < CUSTOM_BYTES_MAX));
+        self.ids.extend(value.filter(|value| value.len() < VALUE_BYTES_MAX).map(|value| (holds, value)));
     }
 }
 
@@ -155,7 +159,7 @@ impl Decoder {
         let entry = match block[0] {
             0x80.. => self.entry(integer(block, 7)?)?,
             0x40.. => {
-                let entry = self.literal(block, 6, rules)?;
+                let entry = self.literal(block, 6)?;
                 self.insert(entry.clone());
                 entry
             }
@@ -163,14 +167,17 @@ impl Decoder {
                 self.entries_max = self.entries_max.max(integer(block, 5)? / ENTRY_OVERHEAD_BYTES).min(ENTRIES_MAX);
                 return Some(());
             }
-            _ => self.literal(block, 4, rules)?,
+            _ => self.literal(block, 4)?,
         };
-        fields.add(entry);
+        fields.add(entry, rules);
         Some(())
     }
 
     fn insert(&mut self, entry: Entry) {
-        let size = |entry: &Entry| entry.value.as_ref().map_or(0, |value| value.len() + ENTRY_OVERHEAD_BYTES);
+        let size = |Entry { key, value }: &Entry| {
+            let name = if let Key::Custom(name) = key { Some(name) } else { None };
+            value.iter().chain(name).map(|text| text.len() + ENTRY_OVERHEAD_BYTES).sum::<usize>()
+        };
         if self.entries.len() >= self.entries_max {
             self.value_bytes -= self.entries.pop_back().as_ref().map_or(0, size);
         }
@@ -187,7 +194,7 @@ impl Decoder {
             23 => (Key::Caller(0), ""),
             32 => (Key::Caller(1), ""),
             31 => (Key::ContentType, ""),
-            46 => (Key::Id(Holds::Target), ""),
+            46 => (Key::Location, ""),
             _ if index <= STATIC_ENTRIES => return Some(Entry { key: Key::Other, value: None }),
             _ => {
                 let known = self.entries.get(index - STATIC_ENTRIES - 1).cloned();
@@ -197,7 +204,7 @@ impl Decoder {
         Some(Entry { key, value: Some(value.as_bytes().into()) })
     }
 
-    fn literal(&self, block: &mut &[u8], prefix_bits: u32, rules: &IdRules) -> Option<Entry> {
+    fn literal(&self, block: &mut &[u8], prefix_bits: u32) -> Option<Entry> {
         let key = match integer(block, prefix_bits)? {
             0 => match &*Text::take(block)?.decode()? {
                 b":method" => Key::Method,
@@ -211,14 +218,14 @@ impl Decoder {
                     Key::Caller(index as u8)
                 }
                 name if name.starts_with(b"grpc-") || name.starts_with(b":") => Key::Other,
-                name => rules.what_is_in(name).map_or(Key::Custom, Key::Id),
+                name => Key::Custom(name[name.len().saturating_sub(VALUE_BYTES_MAX)..].into()),
             },
             index => self.entry(index)?.key,
         };
         let text = Text::take(block)?;
-        let value = match (key, text.bytes.len()) {
+        let value = match (&key, text.bytes.len()) {
             // A nameless value may be a status, or an id of 32 to 55 characters.
-            (Key::Other, _) | (Key::Unknown, 3..20 | 56..) | (Key::Custom, CUSTOM_BYTES_MAX..) => None,
+            (Key::Other, _) | (Key::Unknown, 3..20 | 56..) | (Key::Custom(_), VALUE_BYTES_MAX..) => None,
             // Tokens differ most in their signatures.
             (Key::Caller(0 | 1), length) => Some(text.bytes[length.saturating_sub(CUSTOM_BYTES_MAX)..].into()),
             _ => Some(text.decode().map(|value| value[..value.len().min(VALUE_BYTES_MAX)].into())?),
@@ -263,4 +270,21 @@ fn integer(block: &mut &[u8], prefix_bits: u32) -> Option<usize> {
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_rules_reach_the_headers_in_the_table() {
+        let (mut decoder, none) = (Decoder::default(), IdRules::default());
+        let listed = IdRules { headers: vec!["x-order".into()], ..IdRules::default() };
+        assert!(decoder.decode(b"\x40\x07x-order\x02a1", true, &none).ids.is_empty());
+        // The whole entry, and its name with another value.
+        let mut ids =
+            |rules| Vec::from_iter(decoder.decode(b"\xbe\x0f\x2f\x02b2", true, rules).ids.into_iter().map(|it| it.1));
+        assert_eq!(ids(&listed), [Arc::from(&b"a1"[..]), Arc::from(&b"b2"[..])]);
+        assert!(ids(&none).is_empty());
+    }
 }

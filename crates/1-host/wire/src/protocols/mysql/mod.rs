@@ -186,10 +186,10 @@ impl Mysql {
             COM_QUERY => self.prepared.read(after_attributes(argument), is_cut, Dialect::Mysql, calls.findings),
             COM_STMT_PREPARE => {
                 let statement = Statement::read(argument, is_cut, Dialect::Mysql, calls.findings);
-                self.prepared.insert(&LAST_PREPARED, statement);
+                self.prepared.insert(&LAST_PREPARED, statement.clone());
                 statement.preparation()
             }
-            COM_STMT_EXECUTE | COM_STMT_BULK_EXECUTE => self.prepared.get(id),
+            COM_STMT_EXECUTE | COM_STMT_BULK_EXECUTE => self.prepared.get(id, calls.findings),
             COM_STMT_FETCH => "FETCH".into(),
             COM_INIT_DB => "USE".into(),
             COM_PING => "PING".into(),
@@ -251,8 +251,7 @@ impl Mysql {
             (_, COM_CHANGE_USER) if kind != OK => Expect::Result,
             (_, COM_STATISTICS | COM_SET_OPTION) => Expect::Nothing,
             (Expect::Result, COM_STMT_PREPARE) => {
-                let statement = self.prepared.get(&LAST_PREPARED);
-                self.prepared.insert(payload.get(1..5).unwrap_or_default(), statement);
+                self.prepared.copy(&LAST_PREPARED, payload.get(1..5).unwrap_or_default());
                 let definitions = little_endian(payload, 5..7) + little_endian(payload, 7..9);
                 if definitions == 0 { Expect::Nothing } else { Expect::Definitions(definitions) }
             }

@@ -227,7 +227,7 @@ impl Tds {
             _ if pending.has_gap => {}
             _ => call.succeed(),
         }
-        match (pending.prepares, reply::handle(&pending.kept, self.is_old)) {
+        match (pending.prepares.clone(), reply::handle(&pending.kept, self.is_old)) {
             (Some(statement), Some(handle)) => self.prepared.insert(handle, statement),
             // It may have been given an earlier statement's handle.
             (Some(_), None) if call.error != Some(true) => self.prepared = Prepared::default(),

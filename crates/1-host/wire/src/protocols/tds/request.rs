@@ -136,7 +136,7 @@ impl Request {
             "sp_prepare" | "sp_cursorprepare" => (2, true, false),
             "sp_prepexec" => (2, true, true),
             "sp_cursorprepexec" => (3, true, true),
-            "sp_execute" | "sp_cursorexecute" => return Ok(prepared.get(&nth(0)?.0).into()),
+            "sp_execute" | "sp_cursorexecute" => return Ok(prepared.get(&nth(0)?.0, findings).into()),
             "sp_unprepare" | "sp_cursorunprepare" => {
                 prepared.remove(&nth(0)?.0);
                 return Ok(Statement::from("DEALLOCATE").into());
@@ -147,7 +147,7 @@ impl Request {
         };
         let (text, is_cut) = nth(text_index)?;
         let Request { statement, text, .. } = Request::of_text(&text, is_cut, findings);
-        let prepares = prepares.then_some(statement);
+        let prepares = prepares.then(|| statement.clone());
         Ok(Request { statement: if runs { statement } else { statement.preparation() }, text, prepares })
     }
 }
