@@ -18,7 +18,8 @@ pub struct Rules {
     /// `false` turns these off for the whole host. Nothing turns on what another file has turned off.
     capture: Option<bool>,
     probes: Option<bool>,
-    /// With `false` in a host's own file, the cluster's rules can only turn things off.
+    /// In a host's own file. With `false` the cluster's rules can only turn things off, and only with `true` do they
+    /// see a program's arguments.
     cluster_may_reveal: Option<toml::Spanned<bool>>,
     #[serde(default)]
     routes: Vec<Route>,
@@ -129,7 +130,18 @@ struct ServiceRule {
     #[serde(default)]
     labels: Labels,
     #[serde(skip)]
-    is_of_cluster: bool,
+    trust: Trust,
+}
+
+/// What a rule may see and do. A name, and even whether probes are off, tells the rule's author that it applies.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Trust {
+    #[default]
+    Whole,
+    /// Arguments can hold passwords.
+    WithoutArguments,
+    /// It also gives no name and no labels.
+    OnlySwitches,
 }
 
 /// All that a file turns off, read so that keys of a later release do no harm.
@@ -139,6 +151,10 @@ struct Switches {
     capture: Option<bool>,
     probes: Option<bool>,
     name: Option<Name>,
+    address: Option<IpAddr>,
+    port: Option<u16>,
+    command: Option<String>,
+    cgroup: Option<String>,
     service: Vec<Switches>,
 }
 
@@ -148,6 +164,8 @@ pub(crate) struct Subject<'a> {
     pub addresses: &'a [IpAddr],
     pub listening_ports: &'a [u16],
     pub command: &'a str,
+    /// The part of the command that only says which program runs.
+    pub program: &'a str,
     pub cgroup: &'a str,
 }
 
@@ -169,8 +187,7 @@ impl Rules {
 
     /// `path` only names the text in messages.
     pub fn of_cluster(text: &str, path: &Path) -> Result<Rules, FileError> {
-        let mut rules = Rules::parse(text, path)?;
-        rules.services.iter_mut().for_each(|rule| rule.get_mut().is_of_cluster = true);
+        let rules = Rules::parse(text, path)?;
         match &rules.cluster_may_reveal {
             Some(key) => {
                 Err(error_at(text, path, Some(key.span()), "only a host's own file may have `cluster_may_reveal`"))
@@ -182,9 +199,9 @@ impl Rules {
     /// For a file of the cluster's that cannot be read whole.
     pub fn switches_of(text: &str) -> Rules {
         let Switches { capture, probes, service, .. } = toml::from_str(text).unwrap_or_default();
-        let mute = |Switches { name, probes, .. }| {
-            let (address, port, command, cgroup, labels) = Default::default();
-            let rule = ServiceRule { name: name?, probes, address, port, command, cgroup, labels, is_of_cluster: true };
+        let mute = |Switches { name, probes, address, port, command, cgroup, .. }| {
+            let (labels, trust) = (Labels::default(), Trust::OnlySwitches);
+            let rule = ServiceRule { name: name?, probes, address, port, command, cgroup, labels, trust };
             Some(toml::Spanned::new(0..0, rule))
         };
         Rules { capture, probes, services: service.into_iter().filter_map(mute).collect(), ..Rules::default() }
@@ -205,9 +222,14 @@ impl Rules {
     pub fn then(mut self, mut more: Rules) -> Rules {
         self.capture = Some(self.captures() && more.captures());
         self.probes = Some(self.probes() && more.probes());
+        let trust = match self.cluster_may_reveal.as_ref().map(toml::Spanned::get_ref) {
+            Some(true) => Trust::Whole,
+            None => Trust::WithoutArguments,
+            Some(false) => Trust::OnlySwitches,
+        };
+        let rules = more.services.iter_mut().map(toml::Spanned::get_mut);
+        rules.filter(|rule| rule.trust == Trust::Whole).for_each(|rule| rule.trust = trust);
         if !self.lets_cluster_reveal() {
-            // Even a service's name can reveal: whether a rule's `command` is part of a command line.
-            more.services.retain(|rule| !rule.get_ref().has_condition());
             more = Rules { services: more.services, ..Rules::default() };
         }
         self.routes.extend(more.routes);
@@ -234,7 +256,7 @@ impl Rules {
 
     #[cfg(target_os = "linux")]
     pub(crate) fn name_services_alike(&self, other: &Rules) -> bool {
-        self.services.iter().map(toml::Spanned::get_ref).eq(other.services.iter().map(toml::Spanned::get_ref))
+        self.service_rules().eq(other.service_rules())
     }
 
     pub(crate) fn ids(&self) -> IdRules {
@@ -259,10 +281,22 @@ impl Rules {
         self.services.iter().any(|rule| rule.get_ref().port.is_some())
     }
 
-    /// Those whose probes a rule turns off.
+    /// The names by which rules turn probes off.
     #[cfg(target_os = "linux")]
     pub(crate) fn muted_services(&self) -> impl Iterator<Item = Name> {
-        self.services.iter().map(toml::Spanned::get_ref).filter(|rule| rule.probes == Some(false)).map(|rule| rule.name)
+        self.service_rules().filter(|rule| rule.mutes()).map(|rule| rule.name)
+    }
+
+    /// Whether any rule turns its probes off, by that rule's conditions or by any name that it could bear.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn mute(&self, subject: &Subject, unruled: Name) -> bool {
+        let applying = Vec::from_iter(self.service_rules().filter(|rule| rule.applies_to(subject)));
+        let could_bear = |name| name == unruled || applying.iter().any(|rule| rule.name == name);
+        self.service_rules().any(|rule| rule.mutes() && (could_bear(rule.name) || rule.may_apply_to(subject)))
+    }
+
+    fn service_rules(&self) -> impl Iterator<Item = &ServiceRule> {
+        self.services.iter().map(toml::Spanned::get_ref)
     }
 
     /// Those of the first rule that applies.
@@ -272,20 +306,7 @@ impl Rules {
     }
 
     fn first_for(&self, subject: &Subject) -> Option<&ServiceRule> {
-        self.services.iter().map(toml::Spanned::get_ref).find(|rule| rule.applies_to(subject))
-    }
-
-    /// The cluster cannot rename a service whose probes are off, as it would be probed under its new name.
-    #[cfg(target_os = "linux")]
-    pub(crate) fn service_or(&self, subject: &Subject, unruled: impl FnOnce() -> Name) -> Name {
-        match self.first_for(subject) {
-            Some(rule) if rule.is_of_cluster => {
-                let unruled = unruled();
-                self.muted_services().find(|&muted| muted == unruled).unwrap_or(rule.name)
-            }
-            Some(rule) => rule.name,
-            None => unruled(),
-        }
+        self.service_rules().find(|rule| rule.trust != Trust::OnlySwitches && rule.applies_to(subject))
     }
 
     /// The name from the first rule that applies.
@@ -304,11 +325,26 @@ impl ServiceRule {
         (self.has_condition() || self.probes.is_some()) && !self.name.as_str().is_empty()
     }
 
+    #[cfg(target_os = "linux")]
+    fn mutes(&self) -> bool {
+        self.probes == Some(false)
+    }
+
     fn applies_to(&self, subject: &Subject) -> bool {
-        self.has_condition()
-            && self.address.is_none_or(|address| subject.addresses.contains(&address.to_canonical()))
+        let seen = if self.trust == Trust::Whole { subject.command } else { subject.program };
+        self.has_condition() && self.fits_place(subject) && self.command.as_ref().is_none_or(|text| seen.contains(text))
+    }
+
+    /// Whether it asks about arguments that it may not see, and all else fits.
+    #[cfg(target_os = "linux")]
+    fn may_apply_to(&self, subject: &Subject) -> bool {
+        let is_of_arguments = |text: &String| text.starts_with('-') || text.contains([' ', '=']);
+        self.trust != Trust::Whole && self.command.as_ref().is_some_and(is_of_arguments) && self.fits_place(subject)
+    }
+
+    fn fits_place(&self, subject: &Subject) -> bool {
+        self.address.is_none_or(|address| subject.addresses.contains(&address.to_canonical()))
             && self.port.is_none_or(|port| subject.listening_ports.contains(&port))
-            && self.command.as_ref().is_none_or(|text| subject.command.contains(text))
             && self.cgroup.as_ref().is_none_or(|text| subject.cgroup.contains(text))
     }
 }
@@ -326,13 +362,25 @@ mod tests {
         service = [{ name = "guessed", command = "hunter2" }, { name = "vault", probes = false }]
     "#;
 
-    fn merged(own: &str) -> Rules {
+    const APP: Subject = Subject {
+        addresses: &[],
+        listening_ports: &[8443],
+        command: "/opt/app.py --password=hunter2",
+        program: "/opt/app.py",
+        cgroup: "",
+    };
+
+    fn both(own: &str, of_cluster: &str) -> Rules {
         let path = Path::new("rules");
-        Rules::parse(own, path).unwrap().then(Rules::of_cluster(OF_CLUSTER, path).unwrap())
+        Rules::parse(own, path).unwrap().then(Rules::of_cluster(of_cluster, path).unwrap())
+    }
+
+    fn merged(own: &str) -> Rules {
+        both(own, OF_CLUSTER)
     }
 
     fn name(rules: &Rules) -> Option<&'static str> {
-        rules.service(&Subject { command: "app hunter2", ..Subject::default() }).map(|name| name.as_str())
+        rules.service(&APP).map(|name| name.as_str())
     }
 
     #[test]
@@ -341,14 +389,44 @@ mod tests {
         assert_eq!((name(&rules), rules.probes(), rules.captures()), (Some("own"), false, true));
         assert_eq!(format!("{:?}", rules.labels.0), r#"{"rack": "7", "zone": "a"}"#);
         assert_eq!([rules.routes().len(), rules.words().count(), rules.ids().headers.len()], [1; 3]);
-        assert_eq!(name(&merged("")), Some("guessed"));
     }
 
     #[test]
-    fn the_cluster_cannot_have_a_muted_service_probed_under_another_name() {
-        let rules = merged("service = [{ name = 'safe', probes = false }]");
-        let subject = Subject { command: "app hunter2", ..Subject::default() };
-        assert_eq!(["safe", "app"].map(|own| rules.service_or(&subject, || own.into()).as_str()), ["safe", "guessed"]);
+    fn the_cluster_learns_of_arguments_only_if_the_host_allows_it() {
+        let effect = |own, command, probes| {
+            let rules = both(own, &format!("service = [{{ name = 'hit', command = '{command}', probes = {probes} }}]"));
+            (name(&rules), rules.mute(&APP, "app".into()))
+        };
+        for own in ["", "cluster_may_reveal = false"] {
+            for probes in [true, false] {
+                assert_eq!(effect(own, "hunter", probes), effect(own, "wrong", probes));
+                assert_eq!(effect(own, "=hunter", probes), effect(own, "=wrong", probes));
+            }
+            assert_eq!(effect(own, "--password", false), (None, true));
+        }
+        assert_eq!(effect("", "app.py", true), (Some("hit"), false));
+        assert_eq!(effect("cluster_may_reveal = true", "hunter", true), (Some("hit"), false));
+    }
+
+    #[test]
+    fn probes_stay_off_under_any_name() {
+        let renaming = "{ name = 'payments', port = 8443 }";
+        for (muting, is_muted) in [
+            ("name = 'vault', command = 'app.py'", true),
+            ("name = 'app'", true),
+            ("name = 'payments'", true),
+            ("name = 'vault', command = 'other.py'", false),
+        ] {
+            let muting = format!("{{ {muting}, probes = false }}");
+            for rules in [
+                both("", &format!("service = [{renaming}, {muting}]")),
+                both(&format!("service = [{renaming}]"), &format!("service = [{muting}]")),
+                both(&format!("cluster_may_reveal = false\nservice = [{renaming}]"), &format!("service = [{muting}]")),
+                both(&format!("service = [{renaming}]"), "").then(Rules::switches_of(&format!("service = [{muting}]"))),
+            ] {
+                assert_eq!((name(&rules), rules.mute(&APP, "app".into())), (Some("payments"), is_muted), "{muting}");
+            }
+        }
     }
 
     #[test]

@@ -62,7 +62,7 @@ pub fn check(options: &Options, scope: &Scope) -> Result<Vec<Finding>> {
             Ok(()) => Finding::new("yes", "uprobes", "they can read inside TLS, and follow runtimes' tasks"),
             Err(cause) => Finding::new("no", "uprobes", format!("reading TLS and following most runtimes {cause}")),
         });
-        findings.extend(services(&mut census, options, scope));
+        findings.extend(services(&mut census, scope));
     }
     Ok(findings)
 }
@@ -105,11 +105,11 @@ fn containers(census: &Census) -> Finding {
 }
 
 /// Each is judged by one of its processes.
-fn services(census: &mut Census, options: &Options, scope: &Scope) -> Vec<Finding> {
-    let processes = census.networked_processes().into_iter();
+fn services(census: &mut Census, scope: &Scope) -> Vec<Finding> {
+    let (muted, processes) = (census.programs.muted.clone(), census.networked_processes().into_iter());
     let services = BTreeMap::from_iter(processes.map(|(instance, pid)| (instance.service().as_str(), pid as u32)));
     let judge = |(service, pid): (&str, u32)| {
-        if options.rules.muted_services().any(|muted| muted.as_str() == service) {
+        if muted.contains(service.into()) {
             return vec![Finding::new("no", service, "a rule turns its probes off")];
         }
         let tls = TlsPlan::of(pid).and_then(|plan| plan.is_allowed().map(|()| plan.libraries));

@@ -145,7 +145,6 @@ impl Capture {
         warn_of_hidden_processes();
         let mut owners = HostOwners::new(census, clock, now_ns).context("cannot look at the network namespace")?;
         owners.scope = interfaces.scope();
-        owners.muted.set(&options.rules);
         let with_probes = !scope.without_probes && options.rules.probes();
         let (sockets, state) = match with_probes.then(|| Probing::start(&owners, scope)) {
             Some(Ok(probing)) => (Sockets::Probed(Box::new(probing)), "probed".into()),

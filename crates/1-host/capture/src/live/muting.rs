@@ -17,6 +17,11 @@ impl MutedServices {
         *self.0.write() = rules.muted_services().collect();
     }
 
+    /// For a process that a rule mutes, and that bears another name than that rule's.
+    pub fn insert(&self, service: Name) {
+        self.0.write().insert(service);
+    }
+
     pub fn contains(&self, service: Name) -> bool {
         self.0.read().contains(&service)
     }

@@ -91,16 +91,16 @@ enum Handshake {
 
 impl HostOwners {
     pub fn new(mut census: Census, clock: SteadyClock, opened_ns: i64) -> io::Result<Self> {
+        let muted = census.programs.muted.clone();
         let (clients, (actors, servers)) = (Clients::new(&mut census), Default::default());
         let state =
             Arc::new(Mutex::new(State { actors, census, clients, servers, guessed_connections: 0, newcomers: None }));
         let network = std::fs::metadata("/proc/thread-self/ns/net")?.ino() as u32;
-        let (interfaces, resolvers, muted) = Default::default();
+        let (interfaces, resolvers) = Default::default();
         Ok(HostOwners { state, interfaces, resolvers, muted, network, scope: None, clock, opened_ns })
     }
 
     pub fn set_rules(&self, options: &Options) {
-        self.muted.set(&options.rules);
         let State { actors, census, .. } = &mut *self.state.lock();
         census.set_rules(options);
         actors.review(census);

@@ -15,6 +15,7 @@ use reqpath_records::{Instance, Name};
 use super::clock::SteadyClock;
 use super::environment;
 use super::labelling::Labelling;
+use super::muting::MutedServices;
 use super::names::Names;
 use super::naming::{self, Facts, Pod};
 use super::processes::{self, Image};
@@ -65,6 +66,7 @@ pub(super) struct Programs {
     sightings: HashMap<i32, (Image, i64)>,
     pub names: Names,
     pub labelling: Labelling,
+    pub muted: MutedServices,
     /// Instances whose processes run on, and may have another name now.
     pub renamed: Vec<Instance>,
 }
@@ -72,6 +74,8 @@ pub(super) struct Programs {
 impl Programs {
     pub fn new(options: &Options) -> Self {
         let (by_pid, slots, eldest, sightings) = Default::default();
+        let muted = MutedServices::default();
+        muted.set(&options.rules);
         Programs {
             options: options.clone(),
             by_pid,
@@ -80,6 +84,7 @@ impl Programs {
             sightings,
             names: Names::default(),
             labelling: Labelling::new(options),
+            muted,
             renamed: Vec::new(),
         }
     }
@@ -142,6 +147,9 @@ impl Programs {
         self.labelling.set_rules(options);
         let before = std::mem::replace(&mut self.options, options.clone());
         let renames = !before.rules.name_services_alike(&options.rules);
+        if renames {
+            self.muted.set(&options.rules);
+        }
         self.review(|member, _| renames && processes::lives(member.pid));
         renames
     }
@@ -220,10 +228,13 @@ impl Programs {
         facts.stands_for_container = has_own_network;
         let listening_ports =
             if self.options.rules.use_ports() { listening_ports(process.pid, has_own_network) } else { Vec::new() };
-        let command = facts.arguments.join(" ");
-        let subject =
-            Subject { addresses, listening_ports: &listening_ports, command: &command, cgroup: &facts.cgroup };
-        let service = self.options.rules.service_or(&subject, || self.names.service(&facts.service()));
+        let (command, program, cgroup) = (&facts.arguments.join(" "), &facts.program_words(), &facts.cgroup);
+        let subject = Subject { addresses, listening_ports: &listening_ports, command, program, cgroup };
+        let unruled = self.names.service(&facts.service());
+        let service = self.options.rules.service(&subject).unwrap_or(unruled);
+        if self.options.rules.mute(&subject, unruled) {
+            self.muted.insert(service);
+        }
         let container = facts.container().filter(|_| has_own_network).and_then(|name| self.names.container(&name));
         let container = container.map(|name| self.apart_from_namesake(name, facts.pod.as_ref(), founder));
         // Numbers are used again, so they need no limit.

@@ -51,6 +51,20 @@ impl Facts {
         self.qualify(name.as_deref().unwrap_or(self.program()))
     }
 
+    /// The words of its command line that its name is made from: the program and its script, with their folders.
+    pub fn program_words(&self) -> String {
+        let script = self.script();
+        let file_of = |name: &str| {
+            let is_path = |word: &str| word.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/._-".contains(&byte));
+            let bears_name = |part: &str| {
+                part.strip_prefix(name).is_some_and(|rest| ["", ".", "-"].contains(&&rest[..rest.len().min(1)]))
+            };
+            let is_file = |word: &&str| is_path(word) && !word.starts_with('-') && word.split('/').any(bears_name);
+            self.arguments.iter().map(String::as_str).find(is_file).unwrap_or(name).to_owned()
+        };
+        Vec::from_iter([self.program()].into_iter().chain(script.as_deref()).map(file_of)).join(" ")
+    }
+
     /// The pod's name, or the container's short id.
     pub fn container(&self) -> Option<String> {
         self.pod.as_ref().map(|pod| self.qualify(&pod.name)).or(self.container_id())

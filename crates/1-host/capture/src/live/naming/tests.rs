@@ -334,3 +334,15 @@ fn an_operand_that_is_no_file_is_no_script() {
     assert_eq!(["node ledger", "node Canary", "perl -i.sum -e Canary"].map(name), ["ledger", "cart", "cart"]);
     assert_eq!(name("python3 bin/invoicer"), "invoicer", "it may have left its first folder");
 }
+
+#[test]
+fn a_programs_words_hold_none_of_its_arguments() {
+    for (line, words) in [
+        ("python3.11 -u /opt/billing.py --password billing.hunter2", "python3.11 /opt/billing.py"),
+        ("java -Dkey=ledger.x -jar /srv/ledger.jar db://root:hunter2@db/ledger", "java /srv/ledger.jar"),
+        ("python3 -c print('secret')", "python3"),
+        ("redis-server --requirepass hunter2", "redis-server"),
+    ] {
+        assert_eq!(command(line).program_words(), words);
+    }
+}
