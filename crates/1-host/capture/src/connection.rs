@@ -116,14 +116,19 @@ pub(crate) fn ends_and_sender(segment: &Segment) -> (Ends, Side) {
     if source <= destination { ([source, destination], Side::First) } else { ([destination, source], Side::Second) }
 }
 
+/// For a connection that is joined midway. A listener is the surest sign, and the ports are only a guess.
+fn is_from_client(&Segment { source, destination, .. }: &Segment, identity: &mut dyn Identity) -> bool {
+    match [[source, destination], [destination, source]].map(|ends| identity.role(ends)) {
+        [_, Some(Kind::Server)] | [Some(Kind::Client), None] => true,
+        [Some(Kind::Server), _] | [None, Some(Kind::Client)] => false,
+        _ => source.port > destination.port,
+    }
+}
+
 impl Connection {
     pub fn new(first: &Segment, identity: &mut dyn Identity) -> Self {
         let (ends, sender) = ends_and_sender(first);
-        let from_client = match first.syn {
-            true => first.opens(),
-            false if identity.listens(first.destination) => true,
-            false => !identity.listens(first.source) && first.source.port > first.destination.port,
-        };
+        let from_client = if first.syn { first.opens() } else { is_from_client(first, identity) };
         let client = if from_client { sender } else { sender.other() };
         let connecting = Phase::Connecting { since_ns: first.time_ns, has_span: false };
         Connection {

@@ -152,5 +152,8 @@ pub(crate) trait Identity {
         Vec::new()
     }
 
-    fn listens(&mut self, endpoint: Endpoint) -> bool;
+    /// Which end the first endpoint is of a connection whose opening was not seen, if that can be found out.
+    fn role(&mut self, _ends: [Endpoint; 2]) -> Option<Kind> {
+        None
+    }
 }

@@ -25,7 +25,7 @@ mod runtimes;
 #[cfg(target_os = "linux")]
 mod tls;
 
-pub use abi::{Action, Clue, Event, Lost, Network, POLLS_PER_TURN, Runtime, Traits, VIRTUAL, gone};
+pub use abi::{Action, Clue, Event, Lost, Network, POLLS_PER_TURN, Runtime, Traits, UNIX_SERVER, VIRTUAL, gone};
 #[cfg(target_os = "linux")]
 pub use classes::Classes;
 #[cfg(target_os = "linux")]

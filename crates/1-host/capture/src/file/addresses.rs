@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 
-use reqpath_records::{Endpoint, Instance, Name};
+use reqpath_records::{Endpoint, Instance, Kind, Name};
 
 use crate::Options;
 use crate::identity::{Actor, End, Identity, Owners, Pair};
@@ -82,7 +82,7 @@ impl Identity for Addresses {
         Owners { client: self.instance(client.ip()), server: self.instance(server.ip()), ..Owners::default() }
     }
 
-    fn listens(&mut self, endpoint: Endpoint) -> bool {
-        self.ports.get(&endpoint.ip()).is_some_and(|ports| ports.contains(&endpoint.port))
+    fn role(&mut self, [own, _]: [Endpoint; 2]) -> Option<Kind> {
+        self.ports.get(&own.ip())?.contains(&own.port).then_some(Kind::Server)
     }
 }

@@ -154,15 +154,26 @@ impl Census {
 
     /// The same for a look after dropped packets, which is rare enough to be worth entering a container for.
     pub fn look_after_drop(&mut self, end: Endpoint) -> Option<&Sockets> {
-        let Some(&Container { founder, network, is_plain: true, .. }) = self.container(end) else {
+        if !self.container(end).is_some_and(|container| container.is_plain) {
             return self.spare_look(end);
-        };
-        if self.watch_budget.share_left() <= 0.0 {
-            return None;
         }
+        (self.watch_budget.share_left() > 0.0).then(|| self.enter(end))?
+    }
+
+    /// The sockets at an end, even if that takes a visit to its container.
+    fn enter(&mut self, end: Endpoint) -> Option<&Sockets> {
+        let Some(&Container { founder, network, sockets: None, .. }) = self.container(end) else {
+            return self.sockets_at(end);
+        };
         self.watch_budget.spend(if self.visited.contains_key(&network) { LOOK_UP_TIME } else { VISIT_TIME });
         let open = || Sockets::open_beside(founder).ok().filter(|_| processes::network_of(founder) == Some(network));
         self.visited.entry(network).or_insert_with(open).as_ref()
+    }
+
+    /// It is asked once for a connection, and a wrong guess would last as long, so no budget stands in its way.
+    pub fn role(&mut self, own: Endpoint, peer: Endpoint) -> Option<Kind> {
+        let is_here = self.is_own_address(own.ip()) || self.enters_containers && self.container(own).is_some();
+        is_here.then(|| self.enter(own)?.role(own, peer))?
     }
 
     /// A connection as the socket at one end has it, if this host translates it.

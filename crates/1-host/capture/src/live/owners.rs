@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use reqpath_probe::Newcomers;
+use reqpath_probe::{Newcomers, UNIX_SERVER};
 use reqpath_records::{Endpoint, Instance, Kind, Name, Span};
 use socket2::Socket;
 
@@ -452,8 +452,10 @@ impl Identity for HostOwners {
         std::mem::take(&mut self.state.lock().census.programs.renamed)
     }
 
-    fn listens(&mut self, endpoint: Endpoint) -> bool {
-        let census = &self.state.lock().census;
-        census.is_own_address(endpoint.ip()) && census.sockets.listener(endpoint, 0).is_some()
+    fn role(&mut self, [own, peer]: [Endpoint; 2]) -> Option<Kind> {
+        match own.ip() == IpAddr::from(UNIX_SERVER) {
+            true => Some(Kind::Server),
+            false => self.state.lock().census.role(own, peer),
+        }
     }
 }

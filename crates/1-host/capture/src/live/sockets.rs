@@ -117,6 +117,17 @@ impl Sockets {
         }
     }
 
+    /// A socket whose port nobody listens on was not accepted, so it has connected.
+    pub fn role(&self, local: Endpoint, remote: Endpoint) -> Option<Kind> {
+        // Within a container, its own address stands for its loopback.
+        let on_loopback = |end: Endpoint| Endpoint::new(Ipv4Addr::LOCALHOST.into(), end.port);
+        let inner = (local.octets == remote.octets).then(|| [local, remote].map(on_loopback));
+        [[local, remote]].into_iter().chain(inner).find_map(|[local, remote]| match self.listener(local, 0) {
+            Some(_) => Some(Kind::Server),
+            None => (self.connection(local, remote) != Found::Gone).then_some(Kind::Client),
+        })
+    }
+
     /// Whether its process has closed it, and the kernel has waited in vain for more than its FIN to be acknowledged.
     /// Bytes that are merely on their way prove nothing.
     pub fn is_left_unheard(&self, local: Endpoint, remote: Endpoint) -> bool {
@@ -272,6 +283,15 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn each_socket_tells_which_end_it_is() {
+        let (sockets, listener) = (Sockets::open().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let [from, to] = [client.local_addr(), client.peer_addr()].map(|it| it.unwrap().to_string().parse().unwrap());
+        assert_eq!([sockets.role(from, to), sockets.role(to, from)], [Some(Kind::Client), Some(Kind::Server)]);
+        assert_eq!(sockets.role(from, "127.0.0.9:9".parse().unwrap()), None);
+    }
 
     #[test]
     fn both_sockets_tell_when_the_server_last_spoke_and_that_it_has_closed() {

@@ -157,10 +157,6 @@ mod tests {
         fn server_speech(&mut self, _: [Endpoint; 2], _: Kind) -> Option<Speech> {
             self.0
         }
-
-        fn listens(&mut self, _: Endpoint) -> bool {
-            false
-        }
     }
 
     const REQUEST: &[u8] = b"GET / HTTP/1.1\r\n\r\n";

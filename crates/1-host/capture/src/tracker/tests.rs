@@ -1,5 +1,5 @@
 use reqpath_probe::{Action, Event, gone};
-use reqpath_records::{Instance, MILLISECOND_NS, SECOND_NS, Unproven};
+use reqpath_records::{Instance, Kind, MILLISECOND_NS, SECOND_NS, Unproven};
 
 use super::*;
 use crate::identity::{End, Pair, Queue};
@@ -24,10 +24,6 @@ impl Identity for Clients {
     fn queue(&mut self, pair: Pair) -> Option<Queue> {
         let is_held = [false, true].get(usize::from(pair.server.port.wrapping_sub(CLOSED_PORT)));
         is_held.map(|&is_held| Queue { bytes: 9000, is_held, is_stalled: true })
-    }
-
-    fn listens(&mut self, _: Endpoint) -> bool {
-        false
     }
 }
 
@@ -72,10 +68,6 @@ fn a_host_that_only_forwards_has_no_span_for_a_pools_call_after_the_servers_clos
         fn owners(&mut self, client: End, server: End, _: bool) -> Owners {
             let own = |end: Endpoint| (end.octets[15] == 1).then(|| Instance::named("host", "unknown", "unknown"));
             Owners { client: own(client.pair.client), server: own(server.pair.server), ..Owners::default() }
-        }
-
-        fn listens(&mut self, _: Endpoint) -> bool {
-            false
         }
     }
     let options = Options::new("host".into());
@@ -384,10 +376,6 @@ fn a_close_behind_an_unread_request_is_an_unproven_failure() {
             self.0 += 1;
             Some(Queue { bytes: 9000, is_held: self.0 == 1, is_stalled: true })
         }
-
-        fn listens(&mut self, _: Endpoint) -> bool {
-            false
-        }
     }
     let options = Options::new("host".into());
     let mut tracker = Tracker::new(&options, Closing(0), Names::new(&options.rules.routes()), 0);
@@ -462,4 +450,41 @@ fn a_write_that_fails_on_an_idle_clients_socket_is_a_counted_loss() {
 #[should_panic(expected = "no span failed")]
 fn known_issue_a_call_whose_write_fails_has_a_span() {
     assert!(after_a_failed_write(NO_CONTENT, 1).batch.spans.iter().any(Span::failed), "no span failed");
+}
+
+#[test]
+fn an_old_connection_to_a_high_port_is_read_as_its_socket_says() {
+    struct Pool(Endpoint);
+    impl Identity for Pool {
+        fn owners(&mut self, client: End, _: End, _: bool) -> Owners {
+            let own = Some(Instance::named("host", "shop", "shop-1"));
+            match client.pair.client == self.0 {
+                true => Owners { client: own, ..Owners::default() },
+                false => Owners { server: own, ..Owners::default() },
+            }
+        }
+
+        fn role(&mut self, [own, _]: [Endpoint; 2]) -> Option<Kind> {
+            (own == self.0).then_some(Kind::Client)
+        }
+    }
+    let (client, server) = ("10.0.0.1:33000".parse().unwrap(), "10.0.0.9:50000".parse().unwrap());
+    for (request, answer) in
+        [(&b"*2\r\n$3\r\nGET\r\n$1\r\na\r\n"[..], &b"$-1\r\n"[..]), (b"quote 7 kg\n", b"price 12\n")]
+    {
+        let mut tracker = Tracker::new(&Options::new("host".into()), Pool(client), Names::default(), 0);
+        let like = Segment { syn: false, ..Attempt { client, server, inode: 1, since_ns: 0 }.syn() };
+        for turn in 0..10 {
+            let [seq, ack] = [request, answer].map(|it| 1000 + turn * it.len() as u32);
+            let time_ns = (i64::from(turn) + 2) * SECOND_NS;
+            tracker.handle_segment(&Segment { seq, ack: Some(ack), payload: request, time_ns, ..like });
+            let (seq, ack, time_ns) = (ack, Some(seq + request.len() as u32), time_ns + SECOND_NS / 200);
+            let (source, destination) = (server, client);
+            tracker.handle_segment(&Segment { source, destination, seq, ack, payload: answer, time_ns, ..like });
+        }
+        let spans = tracker.cut(20 * SECOND_NS).batch.spans;
+        assert!(spans.len() == 10 && spans.iter().all(|it| it.kind == Kind::Client), "{spans:?}");
+        // An unknown protocol's first turn gives a mark.
+        assert!(spans.iter().all(|it| it.is_blind_mark() || it.last_ns() - it.start_ns == SECOND_NS / 200));
+    }
 }
