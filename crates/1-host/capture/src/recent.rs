@@ -4,19 +4,43 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 
-/// It keeps at least the latest `KEPT` entries, and at most twice as many.
-pub(crate) struct Recent<Key, Value, const KEPT: usize> {
-    young: HashMap<Key, Value>,
-    old: HashMap<Key, Value>,
+/// What a value that owns memory is taken to hold beyond its own size.
+const OWNED_BYTES: usize = 128;
+
+/// Says when the young generation becomes the old one.
+pub(crate) trait Limit: Default {
+    fn is_reached(&self, entries: usize, kept: usize) -> bool;
+
+    /// A generation begins.
+    fn turn(&mut self) {}
+
+    /// It is told the map's size whenever that may have changed.
+    fn weigh(&mut self, _bytes: usize) {}
 }
 
-impl<Key, Value, const KEPT: usize> Default for Recent<Key, Value, KEPT> {
-    fn default() -> Self {
-        Recent { young: HashMap::default(), old: HashMap::default() }
+/// The map keeps at least the latest `KEPT` entries, and at most twice as many.
+#[derive(Default)]
+pub(crate) struct Fixed;
+
+impl Limit for Fixed {
+    fn is_reached(&self, entries: usize, kept: usize) -> bool {
+        entries >= kept
     }
 }
 
-impl<Key: Copy + Eq + Hash, Value, const KEPT: usize> Recent<Key, Value, KEPT> {
+pub(crate) struct Recent<Key, Value, const KEPT: usize, L = Fixed> {
+    young: HashMap<Key, Value>,
+    old: HashMap<Key, Value>,
+    limit: L,
+}
+
+impl<Key, Value, const KEPT: usize, L: Limit> Default for Recent<Key, Value, KEPT, L> {
+    fn default() -> Self {
+        Recent { young: HashMap::default(), old: HashMap::default(), limit: L::default() }
+    }
+}
+
+impl<Key: Copy + Eq + Hash, Value, const KEPT: usize, L: Limit> Recent<Key, Value, KEPT, L> {
     pub fn get(&self, key: Key) -> Option<&Value> {
         self.young.get(&key).or_else(|| self.old.get(&key))
     }
@@ -54,20 +78,29 @@ impl<Key: Copy + Eq + Hash, Value, const KEPT: usize> Recent<Key, Value, KEPT> {
             generation.shrink_to(2 * generation.len());
             generation.extract_if(|_, value| leaves(value)).for_each(|(key, value)| take(key, value));
         }
+        self.weigh();
     }
 
     /// Forgets what has not been used since the last time.
     pub fn age(&mut self) {
         self.old = std::mem::take(&mut self.young);
+        self.weigh();
+    }
+
+    fn weigh(&mut self) {
+        let entry_bytes = size_of::<(Key, Value)>() + if std::mem::needs_drop::<Value>() { OWNED_BYTES } else { 0 };
+        self.limit.weigh((self.young.capacity() + self.old.capacity()) * entry_bytes);
     }
 
     fn refresh(&mut self, key: Key) {
-        if self.young.len() >= KEPT && !self.young.contains_key(&key) {
+        if self.limit.is_reached(self.young.len(), KEPT) && !self.young.contains_key(&key) {
+            self.limit.turn();
             let kept = self.old.remove_entry(&key);
             self.old = std::mem::replace(&mut self.young, kept.into_iter().collect());
         } else if !self.old.is_empty() {
             self.young.extend(self.old.remove_entry(&key));
         }
+        self.weigh();
     }
 }
 

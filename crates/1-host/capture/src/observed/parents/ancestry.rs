@@ -10,9 +10,9 @@ use reqpath_probe::{Action, Event};
 use reqpath_records::Rule;
 
 use super::apartness::{Apartness, Writer};
+use super::budget::Recent;
 use super::ledger::{Ledger, Work};
 use super::{Act, Follow, KEPT, Message};
-use crate::recent::Recent;
 
 /// A callback that keeps making its successor would grow the tree for good.
 const DEPTH_MAX: u8 = 24;

@@ -6,10 +6,10 @@
 use reqpath_probe::Event;
 use reqpath_records::SpanId;
 
+use super::budget::Recent;
 use super::ledger::Work;
 use super::proof::Credit;
 use super::{KEPT, LINGERING_KEPT, Message};
-use crate::recent::Recent;
 
 /// The task that writes a response.
 #[derive(Clone, Copy, PartialEq)]

@@ -6,10 +6,10 @@
 
 use reqpath_records::Name;
 
+use super::budget::Recent;
 use super::ledger::Work;
 use super::openings::Turn;
 use super::proof::Credit;
-use crate::recent::Recent;
 
 const NAMES_KEPT: usize = 1024;
 /// A class is the thread's own business while it has an unprompted call for so many within requests.

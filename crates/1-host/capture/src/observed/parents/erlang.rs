@@ -7,9 +7,9 @@
 use reqpath_probe::Event;
 use reqpath_records::Rule;
 
+use super::budget::Recent;
 use super::ledger::{Ledger, Work};
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
-use crate::recent::Recent;
 
 #[derive(Default)]
 pub(super) struct Erlang {

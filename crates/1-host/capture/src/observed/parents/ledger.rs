@@ -3,13 +3,13 @@
 use reqpath_probe::Event;
 use reqpath_records::{Chance, Kin, Name, SpanId};
 
+use super::budget::Recent;
 use super::company::Company;
 use super::counts::{Arrival, Counts, Doubts, UNPROVEN};
 use super::leftovers::{Leftovers, Verdict};
 use super::openings::Openings;
 use super::proof::Proof;
 use super::{Act, KEPT, LINGERING_KEPT, Message};
-use crate::recent::Recent;
 
 /// All that is done for one request. Until that request is known, the first call stands for it.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -9,9 +9,9 @@
 
 use reqpath_records::{Name, SpanId};
 
+use super::budget::Recent;
 use super::ledger::Work;
 use super::{KEPT, LINGERING_KEPT, Message};
-use crate::recent::Recent;
 
 const NAMES_KEPT: usize = 1024;
 /// Of one work. With more classes, or more calls of one, it has become part of the process.

@@ -9,6 +9,7 @@
 mod ancestry;
 mod apartness;
 mod between;
+mod budget;
 mod company;
 mod counts;
 mod erlang;
@@ -32,6 +33,7 @@ use reqpath_probe::{Action, Event, POLLS_PER_TURN, Runtime, Traits};
 use reqpath_records::{Chance, Instance, Kin, Rule, SECOND_NS, SpanId};
 
 use self::ancestry::Ancestry;
+use self::budget::{Budget, Charge, Recent};
 use self::erlang::Erlang;
 use self::hand_offs::HandOffs;
 use self::last_read::LastRead;
@@ -43,7 +45,7 @@ use self::threads::Threads;
 use self::wakes::Wakes;
 use super::Relay;
 use super::messages::Message;
-use crate::recent::Recent;
+use crate::recent::Limit;
 
 /// Of the requests, the calls and the tasks that a process has at once.
 const KEPT: usize = 28_000;
@@ -128,6 +130,8 @@ struct Process {
     active_ns: i64,
     /// The tasks that it has made in the current second, and which that is.
     spawns: (u32, i64),
+    /// For all but its tables.
+    charge: Charge,
 }
 
 #[derive(Default)]
@@ -175,6 +179,19 @@ impl Parents {
             process.give_links(link);
         }
         self.processes.retain(|_, process| now_ns.saturating_sub(process.active_ns) < IDLE_NS_MAX);
+        Budget::review(now_ns);
+        if Budget::current().is_overdrawn() {
+            self.forget_idlest();
+        }
+    }
+
+    /// Such a process must prove its rules anew, if it still runs.
+    fn forget_idlest(&mut self) {
+        let mut by_age = Vec::from_iter(self.processes.iter().map(|(&pid, process)| (process.active_ns, pid)));
+        by_age.sort_unstable();
+        for (_, pid) in by_age.into_iter().take_while(|_| !Budget::current().has_room()) {
+            self.processes.remove(&pid);
+        }
     }
 
     pub fn undecided_since_ns(&self) -> Option<i64> {
@@ -228,6 +245,8 @@ impl Process {
                     (rule, ledger)
                 })
                 .collect();
+            let rules_bytes = self.trials.iter().map(|(rule, ledger)| size_of_val(&**rule) + size_of_val(ledger));
+            self.charge.weigh(size_of::<Process>() + rules_bytes.sum::<usize>());
         }
         if event.round == 0 && matches!(act, Act::TakeRequests | Act::Respond) {
             self.servers.insert(event.thread, ());

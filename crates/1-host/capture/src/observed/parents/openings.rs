@@ -6,9 +6,9 @@
 
 use reqpath_records::{MILLISECOND_NS, Name, Turns};
 
+use super::budget::Recent;
 use super::ledger::Work;
 use super::proof::Credit;
-use crate::recent::Recent;
 
 const NAMES_KEPT: usize = 1024;
 /// A response leaves at most so many calls behind.

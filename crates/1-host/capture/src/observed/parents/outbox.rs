@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use reqpath_probe::{Action, Event};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS, SpanId};
 
+use super::budget::Recent;
 use super::proof::Credit;
 use super::{Act, KEPT, LINGERING_KEPT, Link, Message};
-use crate::recent::Recent;
 
 /// A record that is older has no stamp.
 const LINGER_NS_MAX: i64 = 2 * SECOND_NS;

@@ -2,8 +2,8 @@
 
 use reqpath_records::Name;
 
+use super::budget::Recent;
 use super::ledger::Work;
-use crate::recent::Recent;
 
 /// A rule that errs once in ten passes this many in a row one time in eight, and then fails within a few more.
 const PASSES_MIN: i32 = 20;

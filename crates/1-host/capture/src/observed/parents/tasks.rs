@@ -8,10 +8,10 @@ use reqpath_probe::{Action, Event};
 use reqpath_records::{Name, Rule, SECOND_NS, SpanId};
 
 use super::apartness::{Apartness, Writer};
+use super::budget::Recent;
 use super::ledger::{Ledger, Work};
 use super::proof::Proof;
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
-use crate::recent::Recent;
 
 /// Of the tasks whose requests have been answered. Most have ended, but no event shows that.
 const OUTLIVING_KEPT: usize = 2 * KEPT;

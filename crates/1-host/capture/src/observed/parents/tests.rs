@@ -1027,3 +1027,26 @@ fn known_issue_a_thread_calls_for_the_request_that_another_has_handed_it() {
     });
     assert_eq!(links, [[11, 10], [21, 20]], "the hand-off is not followed");
 }
+
+#[test]
+fn hundreds_of_busy_processes_share_one_budget_and_keep_their_links() {
+    let (mut story, mut most_bytes) = (Story::of(Runtime::Unknown), 0);
+    for round in 0..1200 {
+        story.links.clear();
+        let requests = (1..=300).map(|pid| (pid as u32, 10 * (300 * round + pid)));
+        for (pid, request) in requests.clone() {
+            story.now.pid = pid;
+            story.thread(pid).round().read(request).write(request + 1).round().read(request + 1).write(request);
+        }
+        story.now.time_ns += SECOND_NS / 20;
+        if round % 5 == 0 {
+            story.parents.pause(story.now.time_ns, &mut |_, _| {});
+        }
+        most_bytes = most_bytes.max(Budget::current().bytes);
+        let is_linked = |(_, request)| story.links.get(&(request + 1)) == Some(&request);
+        assert!(round < 100 || requests.clone().all(is_linked), "in round {round}");
+    }
+    assert!(most_bytes < 80 << 20, "{most_bytes}");
+    drop(story);
+    assert_eq!(Budget::current().bytes, 0);
+}

@@ -5,11 +5,11 @@ use reqpath_probe::{Action, Event, Runtime};
 use reqpath_records::{Rule, SECOND_NS};
 
 use super::between::Between;
+use super::budget::Recent;
 use super::ledger::{Ledger, Work};
 use super::openings::{Opening, Turn};
 use super::proof::Proof;
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
-use crate::recent::Recent;
 
 /// A thread that takes a request while it holds another is passed over for this many.
 const OVERLAP_PENALTY: u8 = 20;

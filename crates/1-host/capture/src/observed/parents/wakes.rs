@@ -4,10 +4,10 @@
 use reqpath_probe::{Action, Event};
 use reqpath_records::Rule;
 
+use super::budget::Recent;
 use super::ledger::{Ledger, Work};
 use super::proof::Proof;
 use super::{Act, Follow, KEPT, Message};
-use crate::recent::Recent;
 
 #[derive(Clone, Copy, Default)]
 struct Task {

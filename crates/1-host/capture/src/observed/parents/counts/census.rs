@@ -8,7 +8,7 @@ use super::class::{Class, Occasion};
 use super::odds::SHOWN_MIN;
 use super::tally::Tally;
 use super::{Arrival, CROWD_MIN, KEPT, Key, LINGERING_KEPT, Message, PAIRS_MAX, UNPROVEN, Work};
-use crate::recent::Recent;
+use crate::observed::parents::budget::Recent;
 
 const NAMES_KEPT: usize = 1024;
 /// A call is no longer out after this long, as it may have no reply.

@@ -6,7 +6,7 @@
 use reqpath_records::{Name, SpanId};
 
 use super::{Credit, KEPT, LINGERING_KEPT, Message, Work};
-use crate::recent::Recent;
+use crate::observed::parents::budget::Recent;
 
 /// A request that has waited so many times as long as is usual has given the call up.
 const PATIENCE: f32 = 2.0;

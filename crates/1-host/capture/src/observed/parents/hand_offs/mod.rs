@@ -23,7 +23,7 @@ use super::counts::UNPROVEN;
 use super::ledger::{Ledger, Work};
 use super::proof::{Credit, Proof};
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
-use crate::recent::Recent;
+use crate::observed::parents::budget::Recent;
 
 /// A call that has no reply yet will be walked from again, so it goes by a sibling only if that is all but certain.
 const OPEN_DOUBT_MAX: f32 = 0.02;

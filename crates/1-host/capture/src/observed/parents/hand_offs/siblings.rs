@@ -11,7 +11,7 @@ use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
 
 use super::births::Place;
 use super::{LINGERING_KEPT, Message, Work};
-use crate::recent::Recent;
+use crate::observed::parents::budget::Recent;
 
 /// A sibling comes within so many calls of its process.
 const TASKS_KEPT: usize = 2048;

@@ -5,7 +5,7 @@
 //! true roots, so all are in doubt while many of the pool's calls have none.
 
 use super::LINGERING_KEPT;
-use crate::recent::Recent;
+use crate::observed::parents::budget::Recent;
 
 /// Up to this, under half a percent of the roots are stale.
 const ROOTLESS_SHARE_MAX: f32 = 0.15;

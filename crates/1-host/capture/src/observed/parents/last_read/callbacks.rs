@@ -10,7 +10,7 @@ use reqpath_probe::Event;
 
 use super::Cause;
 use crate::observed::parents::LINGERING_KEPT;
-use crate::recent::Recent;
+use crate::observed::parents::budget::Recent;
 
 /// 500 requests with 20 calls each put as many inputs between a call's queueing and its turn.
 const INPUTS_KEPT: usize = 16_384;

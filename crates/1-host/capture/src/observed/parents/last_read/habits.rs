@@ -4,7 +4,7 @@ use reqpath_records::Name;
 
 use super::align::{Alignment, Odds};
 use super::{Channel, Output, Situation};
-use crate::recent::Recent;
+use crate::observed::parents::budget::Recent;
 
 const HABITS_KEPT: usize = 3500;
 /// Of the counts, and of the names, that one habit tells apart.

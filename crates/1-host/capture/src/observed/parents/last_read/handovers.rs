@@ -4,9 +4,9 @@
 use reqpath_records::{Name, SpanId};
 
 use super::Output;
+use crate::observed::parents::budget::Recent;
 use crate::observed::parents::proof::Credit;
 use crate::observed::parents::{LINGERING_KEPT, Message};
-use crate::recent::Recent;
 
 /// Responses tell only when every request in flight has been mixed up. So this many missing calls end the trust at once.
 const MISSING_CALLS_MAX: u8 = 3;

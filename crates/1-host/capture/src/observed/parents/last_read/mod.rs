@@ -24,7 +24,7 @@ use self::habits::{Habits, Window};
 use self::handovers::Handovers;
 use super::ledger::{Ledger, Work};
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
-use crate::recent::Recent;
+use crate::observed::parents::budget::Recent;
 
 const SURE: f64 = 0.97;
 /// A request's later calls all count as this one.
