@@ -13,3 +13,19 @@
 
 **After.** Two small worst days (`production --probes --scale 0.02 --load 0.4 --seed 9923`, three nodes of one thread, the leader cut off) each marked 27 of 27. The first lacked the third change.
 Both failed the benchmark's other checks on their shared cores, with 97.6% and 88.9% in time. No such run was made without the changes, so they do not show which cause mattered.
+
+## It came back: a refused call leaves no callee
+
+**Found by** an independent tester (a model), after 10 of 78 damaged requests had passed as complete on one worst day. In its scene a callee refuses every other call, and the agent declares 40 losses that each take one such record.
+All 40 requests were complete at 0.99, and blamed for their own error.
+
+**Cause.** A held request was cleared when no callee without a caller turned up. A refused call has none, so losses hid just when a callee was down.
+
+**Fix.** Two signs now keep a request from being cleared. It failed, and none of its recorded calls did: that catches the very first refusal. Or a request of its kind had a call whose connection broke down, about then: that catches optional calls and retries.
+
+Counting a refused call as one that would not show, in the habits, was the first idea. Those are sampled, and remember a hidden call for good, so one refusal would have marked a route's requests in every later loss.
+Calls that were given up are left out. They are open for long, so other batches list them, and counting them would mark every request in a loss during a storm of timeouts.
+
+**Cost.** More whole requests are marked during a loss while their route fails. That was not measured on a worst day, nor has that day's share been measured again.
+
+**Test.** `a_request_that_may_have_lost_a_refused_call_is_not_cleared`.

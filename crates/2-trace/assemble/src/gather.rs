@@ -219,6 +219,7 @@ impl Gatherer {
                 self.note(home, gap.map(Into::into), None);
             }
             let Fragment::Request { request, calls, .. } = fragment else { continue };
+            self.losses.see(request, calls, fleet.now_ns);
             if linked.may_lack_calls.binary_search(&request.id).is_ok() {
                 self.note(home, Some(Gap::CallsMissing(host).into()), None);
                 continue;
@@ -226,7 +227,7 @@ impl Gatherer {
             let (is_held, gap) = match doubt {
                 Some(Doubt::Final(gap)) => (false, Some(gap)),
                 Some(Doubt::Real) => {
-                    (self.losses.hold(home, request, &self.habits, fleet), Some(Gap::AgentDropped(host)))
+                    (self.losses.hold(home, request, calls, &self.habits, fleet), Some(Gap::AgentDropped(host)))
                 }
                 _ => (
                     has_call_silence

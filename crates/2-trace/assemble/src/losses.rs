@@ -2,9 +2,11 @@
 //!
 //! A lost request shows as its caller's missing callee. A lost call leaves no mark in its parent, except that the parent
 //! was open in a period that its agent left uncovered, and may have fewer calls than its kind can have. Few such requests
-//! did lose one. So if its callee would show, the request is held until it is known whether one does.
+//! did lose one. So if its callee would show, the request is held until it is known whether one does. A call that is
+//! refused has no callee, so nothing clears a request that failed for no visible cause, or whose like have such calls.
 
-use reqpath_records::{Call, Instance, Lapse, MILLISECOND_NS, Name, Span, Uncovered};
+use reqpath_records::{Breakdown, Call, Instance, Lapse, MILLISECOND_NS, Name, Span, Uncovered};
+use rustc_hash::FxHashMap;
 
 use crate::WAIT_NS;
 use crate::fleet::{Fleet, MARGIN_NS, NOTICE_NS};
@@ -17,15 +19,20 @@ use crate::reasons::Gap;
 const SKEW_NS: i64 = 2 * MILLISECOND_NS;
 /// With fewer requests that ended at as many calls, under nine in ten such requests would be rated whole.
 const STOPPED_MIN: u32 = 8;
+/// A held request is let go within this time of those around it.
+const BROKEN_KEPT_NS: i64 = 2 * WAIT_NS;
 
 #[derive(Default)]
 pub(crate) struct Losses {
     held: Vec<Held>,
+    /// By service and method: when such a request was last taken with a call whose connection broke down.
+    broken_ns: FxHashMap<[Name; 2], i64>,
 }
 
 struct Held {
     home: Home,
     instance: Instance,
+    method: Name,
     /// Those that would be its own.
     calls: LostCall,
     /// The time and the horizon when all hosts were first found to have reported past it.
@@ -87,8 +94,19 @@ pub(crate) fn unseen_parent(call: &Span, uncovered: &[Uncovered], habits: &Habit
 }
 
 impl Losses {
+    /// For every request.
+    #[inline]
+    pub fn see(&mut self, request: &Span, calls: &[Call], now_ns: i64) {
+        if calls.iter().any(|call| call.span.failed() && Breakdown::of(call.span.status).is_some()) {
+            self.broken_ns.insert([request.instance.service(), request.method], now_ns);
+        }
+    }
+
     /// For one that may have lost a call. Returns whether it is held, or must be marked at once.
-    pub fn hold(&mut self, home: Home, request: &Span, habits: &Habits, fleet: &Fleet) -> bool {
+    pub fn hold(&mut self, home: Home, request: &Span, calls: &[Call], habits: &Habits, fleet: &Fleet) -> bool {
+        if request.failed() && !calls.iter().any(|call| call.span.failed()) {
+            return false;
+        }
         let host = request.instance.host();
         let skew_ns = fleet.clocks.uncertainty_ns(host).saturating_add(SKEW_NS);
         let from_ns = fleet.clocks.correct(host, request.start_ns).saturating_sub(skew_ns);
@@ -97,14 +115,21 @@ impl Losses {
         let known_since_ns = fleet.now_ns.saturating_sub(lost_calls::KEPT_NS - 2 * WAIT_NS).max(fleet.leased_ns);
         let can_tell = (known_since_ns..fleet.now_ns).contains(&from_ns) && habits.has_only_visible_calls(request);
         let calls = LostCall { address: request.local.octets, from_ns, until_ns: until_ns.min(fleet.now_ns) };
-        self.held.extend(can_tell.then_some(Held { home, instance: request.instance, calls, passed_ns: None }));
+        self.held.extend(can_tell.then_some(Held {
+            home,
+            instance: request.instance,
+            method: request.method,
+            calls,
+            passed_ns: None,
+        }));
         can_tell
     }
 
     /// Lets go the requests that need wait no longer, each with its host if it may still have lost a call.
     pub fn release(&mut self, fleet: &Fleet) -> Vec<(Home, Option<Name>)> {
         let mut released = Vec::new();
-        self.held.retain_mut(|&mut Held { home, instance, calls, ref mut passed_ns }| {
+        self.broken_ns.retain(|_, broken_ns| fleet.now_ns.saturating_sub(*broken_ns) < BROKEN_KEPT_NS);
+        self.held.retain_mut(|&mut Held { home, instance, method, calls, ref mut passed_ns }| {
             let host = instance.host();
             if fleet.splits.touch((calls.from_ns, calls.until_ns)) {
                 // No callee of then shows that its call was lost.
@@ -129,6 +154,7 @@ impl Losses {
                 !fleet.is_repaired
                     || calls.from_ns < fleet.view_began_ns()[0]
                     || fleet.lost_calls.has_any(calls)
+                    || self.broken_ns.contains_key(&[instance.service(), method])
                     || fleet.may_have_missed_callee(instance.service(), calls.from_ns, calls.until_ns)
             };
             released.extend((is_due || is_noticed).then(|| (home, (!is_noticed || has_lost()).then_some(host))));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use reqpath_assemble::Assembler;
 use reqpath_records::{
-    ClockAnchor, Endpoint, FormerClock, Fragment, HostProgress, Instance, KnownHost, Linked, MILLISECOND_NS,
+    Breakdown, ClockAnchor, Endpoint, FormerClock, Fragment, HostProgress, Instance, KnownHost, Linked, MILLISECOND_NS,
     Parentless, SECOND_NS, Span, SpanId, Trace, Uncovered,
 };
 
@@ -639,4 +639,30 @@ fn a_request_from_a_new_address_does_not_name_a_caller_only_because_that_was_res
         true
     });
     assert_eq!(marked(&assemble_inputs(inputs)), ["3 peer_unproven"]);
+}
+
+/// Each request calls host 2, and every other one then calls again. Request 501 loses the record of that second call.
+#[test]
+fn a_request_that_may_have_lost_a_refused_call_is_not_cleared() {
+    // Which second calls are refused, whether their requests then fail, and whether request 501 is marked.
+    for (refused, is_needed, is_marked) in [(0..0, false, false), (501..502, true, true), (490..600, false, true)] {
+        let visit = |number: u32| {
+            let (from_ms, is_refused) = (20 * i64::from(number), refused.contains(&number) && number % 2 == 1);
+            let [first, second] = [1, 2].map(|turn| {
+                let from_ms = from_ms + 4 * i64::from(turn);
+                call(10 * number + turn, 1, 2, from_ms, from_ms + 2)
+            });
+            let failed = Span { status: Breakdown::Refused.status(), error: Some(true), ..second[0] };
+            let has_second = number % 2 == 1 && number != 501;
+            let calls = [first[0], if is_refused { failed } else { second[0] }];
+            let served = call(10 * number, 250, 1, from_ms, from_ms + 15)[1];
+            let served = Span { error: Some(is_refused && is_needed), ..served };
+            let callees = [Some(first[1]), (has_second && !is_refused).then_some(second[1])];
+            let callees = callees.into_iter().flatten().map(|callee| request(callee, &[]));
+            callees.chain([request(served, &calls[..1 + usize::from(has_second)])])
+        };
+        let traces = assemble_declaring((0..900).flat_map(visit).collect(), 1, 10_027..10_031, None);
+        assert_eq!(traces.iter().filter(|it| !it.is_complete()).count(), usize::from(is_marked), "{refused:?}");
+        assert_eq!(trace_of(&traces, 10_021).is_complete(), !is_marked, "{refused:?}");
+    }
 }
