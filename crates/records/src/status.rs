@@ -163,6 +163,9 @@ pub struct AgentStatus {
     /// The node that links it.
     pub node: Option<u64>,
     pub heard_ns: i64,
+    /// When its host's services last answered a call, if that was after the agent was heard and within the hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub served_ns: Option<i64>,
     /// How far its newest stored watermark is behind now.
     pub lag_ms: u64,
     /// The part of that lag which is not its own: the nodes' clocks leapt, or the cluster was down.
@@ -193,9 +196,13 @@ pub struct LostTime {
 }
 
 impl AgentStatus {
-    /// It has been silent for so long that nothing warns of it any more.
+    /// From then on nothing warns of a silent agent, as its machine has given no sign of life for long.
+    pub fn gone_ns(&self) -> i64 {
+        self.served_ns.unwrap_or(self.heard_ns).saturating_add(crate::GONE_AFTER_NS)
+    }
+
     pub fn has_gone(&self, now_ns: i64) -> bool {
-        self.state == AgentState::Silent && now_ns.saturating_sub(self.heard_ns) >= crate::GONE_AFTER_NS
+        self.state == AgentState::Silent && now_ns >= self.gone_ns()
     }
 }
 
@@ -236,6 +243,7 @@ mod tests {
         let (retired, node, heard_ns, ledger, gaps, losses, long_requests, held_calls) = Default::default();
         let host = "h".into();
         let agent = AgentStatus {
+            served_ns: None,
             host,
             state,
             retired,

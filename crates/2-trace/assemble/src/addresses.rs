@@ -137,6 +137,16 @@ impl Addresses {
         tenures.filter(move |tenure| (tenure.from_ns..=tenure.until_ns).contains(&time_ns)).map(|tenure| tenure.host)
     }
 
+    /// Whether the host has never given the address up, by stopping or otherwise.
+    pub fn is_claimed_by(&self, host: Name, at: Endpoint) -> bool {
+        self.holders(at, i64::MAX).any(|holder| holder == host)
+    }
+
+    pub fn has_claim(&self, host: Name) -> bool {
+        let mut addresses = self.by_host.get(&host).into_iter().flatten();
+        addresses.any(|&octets| self.is_claimed_by(host, Endpoint { octets, port: 0 }))
+    }
+
     /// Whether a host claimed the address within a period, and lost it at once.
     pub fn was_only_glimpsed(&self, at: Endpoint, from_ns: i64, until_ns: i64) -> bool {
         let is_glimpse = |it: &Tenure| {

@@ -16,6 +16,8 @@ pub(crate) fn work_of(span: &Side) -> Work {
 pub(crate) struct Roles {
     /// By host.
     services: FxHashMap<Name, Vec<Name>>,
+    /// The hosts among those of which nothing else is remembered.
+    absent: FxHashSet<Name>,
     /// The services that have done it.
     doers: FxHashMap<Work, Vec<Name>>,
     /// Services with the kinds of span that they have had.
@@ -38,8 +40,19 @@ impl Roles {
         self.sides.insert((service, work.0));
     }
 
-    pub fn forget(&mut self, host: Name) {
-        self.services.remove(&host);
+    /// For a host that has long been silent. If its services answer at its address, only its agent has gone.
+    pub fn note_absence(&mut self, host: Name) {
+        self.absent.insert(host);
+    }
+
+    /// Forgets the absent hosts that have no address left, and takes those that are back for present.
+    pub fn review_absent(&mut self, has_address: impl Fn(Name) -> bool, is_back: impl Fn(Name) -> bool) {
+        self.absent.retain(|&host| !is_back(host));
+        self.absent.extract_if(|&host| !has_address(host)).for_each(|host| _ = self.services.remove(&host));
+    }
+
+    pub fn absent(&self) -> impl Iterator<Item = (Name, Vec<Name>)> {
+        self.absent.iter().map(|&host| (host, self.services(host).to_vec()))
     }
 
     pub fn services(&self, host: Name) -> &[Name] {

@@ -313,10 +313,20 @@ impl Routes {
         Some(route)
     }
 
+    /// For one that is in use, though its calls teach nothing.
+    pub fn keep(&mut self, key: RouteKey, time_ns: i64) {
+        self.routes.get_mut(key).into_iter().for_each(|route| route.taught_ns = time_ns);
+    }
+
     /// What the hosts' own addresses do not tell, for a worker that starts with nothing.
-    pub fn assembler_checkpoint(&self) -> Routes {
-        let indirect = self.routes.iter().filter(|(_, route)| route.seen.translated || route.seen.often_misses());
-        let routes = indirect.take(ASSEMBLER_CHECKPOINT_ROUTES_MAX).map(|(key, route)| (key, route.clone())).collect();
+    pub fn assembler_checkpoint(&self, silent_servers: &FxHashMap<Name, i64>) -> Routes {
+        let has_silent =
+            |seen: &Sightings| !silent_servers.is_empty() && seen.hosts().any(|it| silent_servers.contains_key(&it));
+        let needed = self
+            .routes
+            .iter()
+            .filter(|(_, Route { seen, .. })| seen.translated || seen.often_misses() || has_silent(seen));
+        let routes = needed.take(ASSEMBLER_CHECKPOINT_ROUTES_MAX).map(|(key, route)| (key, route.clone())).collect();
         Routes::of(routes, self.strangers.clone())
     }
 
@@ -425,8 +435,10 @@ impl Routes {
 
     pub fn tidy(&mut self, time_ns: i64, is_silent: impl Fn(Name) -> bool) {
         self.routes.retain(|_, route| {
+            // A host's own address may lead to it for as long as its agent is down.
+            let silent_kept_ns = if route.seen.translated { ROUTE_KEPT_NS } else { i64::MAX };
             route.seen.hosts.retain(|&host, joined_ns| {
-                joined_ns.saturating_add(if is_silent(host) { ROUTE_KEPT_NS } else { HOST_KEPT_NS }) > route.taught_ns
+                joined_ns.saturating_add(if is_silent(host) { silent_kept_ns } else { HOST_KEPT_NS }) > route.taught_ns
             });
             route.taught_ns.saturating_add(ROUTE_KEPT_NS) > time_ns
         });

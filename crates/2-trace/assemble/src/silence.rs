@@ -2,14 +2,15 @@
 //!
 //! Nothing tells a machine that has gone from one whose agent alone is cut off, and the addresses of the first pass to
 //! others within moments. So the claim on an address weakens with the silence, and sooner where the host's own records
-//! do not point to it.
+//! do not point to it. But a host whose own services still answer at its address has only lost its agent.
 
-use reqpath_records::{GONE_AFTER_NS, Name, SECOND_NS};
+use reqpath_records::{GONE_AFTER_NS, Kind, Name, SECOND_NS};
 
+use crate::addresses::peer_of;
 use crate::coverage::GIVEN_UP_AFTER_NS;
 use crate::fleet::Fleet;
 use crate::routes::RouteKey;
-use crate::side::Side;
+use crate::side::{Pairing, Side};
 
 /// For this long a silent host's usual calls are still taken for its own. Requests that are put down to it count as no
 /// user's, so a longer time could hide the start of an incident.
@@ -25,7 +26,20 @@ impl Fleet {
     /// Such a host counts as one without an agent, until it is heard again.
     #[inline]
     pub fn has_gone(&self, host: Name, span: &Side) -> bool {
-        self.coverage.silent_ns(host) >= GONE_AFTER_NS && self.silence_before_ns(span, host) >= GIVEN_UP_AFTER_NS
+        self.coverage.silent_ns(host) >= GONE_AFTER_NS
+            && self.silence_before_ns(span, host) >= GIVEN_UP_AFTER_NS
+            && !self.served_ns.contains_key(&host)
+            && !self.was_served_by(host, span)
+    }
+
+    /// Whether it is a call that was answered at the host's own address, as the host's services used to answer it.
+    pub fn was_served_by(&self, host: Name, span: &Side) -> bool {
+        span.kind == Kind::Client
+            && span.end_ns.is_some()
+            && !span.went_unanswered()
+            && span.pairing == Pairing::Usual
+            && self.addresses.is_claimed_by(host, peer_of(span))
+            && if span.opaque { self.was_met_at_peer(host, span) } else { self.does_such_work(host, span) }
     }
 
     fn was_met_at_peer(&self, host: Name, span: &Side) -> bool {

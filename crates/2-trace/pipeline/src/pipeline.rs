@@ -64,6 +64,8 @@ pub(crate) struct Assembled {
     pub stubs: u64,
     /// Those of which it keeps fragments that no receipt covers.
     pub hosts: Vec<Name>,
+    /// See [`Assembler::silent_servers`].
+    pub silent_servers: Vec<(Name, i64)>,
 }
 
 pub(crate) enum Input {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqpath_blobs::Registry;
 use reqpath_catalog::{DraftStatus, HostAccount, HostPartition, Intake, Lag, Worker, add_intake};
+use reqpath_records::Name;
 use reqpath_records::status::{Ledger, Status, StorageStatus};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -35,6 +36,9 @@ pub struct Accounts {
     were_pending: u64,
     #[serde(default)]
     lag: Lag,
+    /// Any of the fleet's silent hosts whose services this worker has seen answer, with when they last did.
+    #[serde(default)]
+    silent_servers: Vec<(Name, i64)>,
 }
 
 impl Accounts {
@@ -62,7 +66,7 @@ impl Accounts {
             if host_states.receipts_position >= position { pending + host_states.sealed_since(position) } else { 0 };
         let lag = host_states.hosts.values().map(|host_state| host_state.lag(now_ns)).fold(Lag::default(), Lag::max);
         let host_partitions = host_states.host_partitions.keys().copied().collect();
-        Accounts { host_partitions, hosts: hosts.collect(), forgotten, were_pending, lag }
+        Accounts { host_partitions, hosts: hosts.collect(), forgotten, were_pending, lag, silent_servers: Vec::new() }
     }
 }
 
@@ -70,6 +74,7 @@ impl Pipelines {
     /// Of the hosts that this node owns. Empty if it cannot read the ingest log up to `position` in good time.
     pub async fn accounts(&self, position: u64) -> Accounts {
         let (Some(main), began) = (self.lease.backlog_pipeline(), Instant::now()) else { return Accounts::default() };
+        let silent_servers = main.assembled.lock().silent_servers.clone();
         loop {
             let is_patient = began.elapsed() < BLOB_WAIT;
             let is_done = |host_states: &HostStates| {
@@ -80,7 +85,7 @@ impl Pipelines {
             if let Some(host_states) = Some(main.host_states.lock()).filter(|host_states| is_done(host_states)) {
                 let now_ns = self.context.catalog.now_ns();
                 let accounts = Accounts::of(&host_states, position, now_ns);
-                return Accounts { lag: main.lag(accounts.lag, now_ns), ..accounts };
+                return Accounts { lag: main.lag(accounts.lag, now_ns), silent_servers, ..accounts };
             }
             if began.elapsed() > ANSWER_LIMIT || !is_patient && self.has_blobs_out_of_reach() {
                 return Accounts::default();
@@ -138,6 +143,9 @@ impl Pipelines {
         };
         let (mut unknown, mut intake) = (BTreeSet::from_iter(HostPartition::all()), Intake::default());
         let mut add = |accounts: Accounts, unknown: &mut BTreeSet<HostPartition>| {
+            for &(host, served_ns) in &accounts.silent_servers {
+                intake.served_ns.entry(host).and_modify(|ns| *ns = served_ns.max(*ns)).or_insert(served_ns);
+            }
             // Two workers may both answer for a host partition that is being handed over.
             if accounts.host_partitions.iter().all(|host_partition| unknown.contains(host_partition)) {
                 accounts.host_partitions.iter().for_each(|host_partition| _ = unknown.remove(host_partition));

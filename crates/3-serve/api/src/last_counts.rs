@@ -54,6 +54,7 @@ mod tests {
     fn agent(host: &str, ledger: Ledger) -> AgentStatus {
         let (host, state) = (host.into(), AgentState::Prompt);
         AgentStatus {
+            served_ns: None,
             host,
             state,
             retired: false,

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use reqpath_records::status::{AgentState, AgentStatus, Ledger, Status};
-use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, GONE_AFTER_NS, MILLISECOND_NS, Name, Reason};
+use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason};
 use reqpath_store::Rollup;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -149,7 +149,7 @@ impl StatusSummary {
             late_by_ms: lags_ms(AgentState::Late),
             stopped_late_by_ms: status.agents.iter().filter(has_stopped_late).map(|it| (it.host, it.lag_ms)).collect(),
             silent_for_ms: lags_ms(AgentState::Silent),
-            gone_since_ns: long_silent.map(|it| (it.host, it.heard_ns + GONE_AFTER_NS)).collect(),
+            gone_since_ns: long_silent.map(|it| (it.host, it.gone_ns())).collect(),
             lag_ms,
             late_backlog_ms: if lag_ms < status.backlog_ms { status.backlog_ms } else { 0 },
             is_live: true,

@@ -59,6 +59,8 @@ pub struct Intake {
     pub unknown: BTreeSet<HostPartition>,
     /// The workers that were asked for their accounts and gave no answer.
     pub silent: Vec<NodeId>,
+    /// When each host's services last answered while its agent was silent.
+    pub served_ns: BTreeMap<Name, i64>,
 }
 
 /// The ages of the oldest batch that should be in traces by now, and is not.
@@ -108,7 +110,8 @@ impl DraftStatus {
         let mut unaccounted_hosts = self.expired.keys().copied().collect::<Vec<_>>();
         unaccounted_hosts.retain(|&host| intake.unknown.contains(&HostPartition::of(host)));
         unaccounted_hosts.sort_unstable();
-        let mut agents: Vec<_> = intake.hosts.into_iter().map(|host| self.agent_status(host)).collect();
+        let agents = intake.hosts.into_iter().map(|it| (intake.served_ns.get(&it.host).copied(), it));
+        let mut agents = Vec::from_iter(agents.map(|(served_ns, account)| self.agent_status(account, served_ns)));
         agents.sort_unstable_by_key(|agent| agent.host);
         agents.iter().for_each(|agent| *hosts_by_node.entry(agent.node).or_default() += 1);
         let lag_ms = self.status.lag_ms.max(age_ms(intake.lag.cluster_ns, 0));
@@ -121,7 +124,7 @@ impl DraftStatus {
         status
     }
 
-    fn agent_status(&self, account: HostAccount) -> AgentStatus {
+    fn agent_status(&self, account: HostAccount, served_ns: Option<i64>) -> AgentStatus {
         let HostAccount {
             host,
             heard_ns,
@@ -165,6 +168,7 @@ impl DraftStatus {
             retired,
             node: node.map(|node| node.0),
             heard_ns,
+            served_ns: served_ns.map(|ns| ns - ahead_ns).filter(|&ns| ns > heard_ns),
             lag_ms,
             leap_ms: age_ms(self.leaps.since_ns(watermark_ns), 0).min(lag_ms),
             ledger,

@@ -159,3 +159,43 @@ fn a_machine_that_has_gone_hides_no_request_and_stops_mattering_by_itself() {
         }
     }
 }
+
+/// Host 2 serves host 1 until its agent dies. Its service goes on, with or without a pause, until its machine goes too.
+#[test]
+fn a_host_whose_service_still_answers_has_not_gone() {
+    const SERVED_UNTIL_S: i64 = GONE_S + 900;
+    for (is_opaque, idle_s, restart_s) in
+        [(false, 0..0, 0), (true, 0..0, GONE_S + 200), (false, 60..GONE_S + 300, GONE_S + 200)]
+    {
+        let (mut assembler, mut sealed, mut servers) = (Assembler::new(1, 0), Vec::new(), Vec::new());
+        PLAIN.know_hosts(&mut assembler, 0);
+        for second in 1..SERVED_UNTIL_S + 3700 {
+            if second == restart_s {
+                let checkpoint = std::mem::replace(&mut assembler, Assembler::new(1, 0)).assembler_checkpoint();
+                PLAIN.know_hosts(&mut assembler, second);
+                assembler.take_assembler_checkpoint(&checkpoint);
+            }
+            let (number, from_ms) = (2 * second as u32, 1000 * second - 500);
+            let sides = named("GET /orders", call(number, 1, 2, from_ms, from_ms + 9));
+            let [client, server] = sides.map(|span| Span { opaque: is_opaque, ..span });
+            let [_, from_it] = named("SELECT", call(number + 1, 2, 1, from_ms + 2, from_ms + 5));
+            let mut seen = Vec::from_iter((second < SERVED_UNTIL_S && !idle_s.contains(&second)).then(|| lone(client)));
+            seen.extend((second > GONE_S + 400).then(|| request(from_it, &[])));
+            assembler.accept(&[&batch(1, at_ns(second), seen).1]);
+            if second <= DEATH_S {
+                assembler.accept(&[&batch(2, at_ns(second), vec![request(server, &[])]).1]);
+            }
+            sealed.extend(assembler.step(at_ns(second), at_ns(second)).sealed);
+            servers.push(assembler.silent_servers().len());
+        }
+        assert_eq!([servers[SERVED_UNTIL_S as usize], servers[servers.len() - 1]], [1, 0]);
+        for trace in sealed.iter().filter(|it| it.root().start_ns > at_ns(DEATH_S)) {
+            let after_s = (trace.root().start_ns - at_ns(SERVED_UNTIL_S)) / SECOND_NS;
+            let names_it = trace.reasons.iter().any(|reason| reason.subject == Some(host_name(2)));
+            assert!(
+                if after_s < 3590 { names_it } else { after_s < 3650 || trace.is_complete() },
+                "{after_s}: {trace:?}"
+            );
+        }
+    }
+}

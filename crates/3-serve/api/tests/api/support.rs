@@ -85,6 +85,7 @@ impl Health for Cluster {
     async fn status(&self) -> Result<Status, String> {
         let (state, lag_ms) = if self.late_agent { (AgentState::Late, 20_000) } else { (AgentState::Prompt, 100) };
         let agent = AgentStatus {
+            served_ns: None,
             host: "web-host".into(),
             state,
             retired: false,

@@ -13,14 +13,15 @@ const GAP_RECENT_NS = 15 * 60e9;
 /** For this long after an agent has stopped, answers say that they may be partial. */
 const MISSED_MS = { from: 15_000, until: 10 * 60_000 };
 
-/** A host whose agent has been silent for this long has gone, and is no trouble. */
+/** A host whose agent and services have been silent for this long has gone, and is no trouble. */
 const GONE_AFTER_NS = 3600e9;
 
 const hasLatelyStopped = (/** @type {import("schema").AgentStatus} */ { state, retired, lag_ms }) =>
   state === "stopped" && !retired && lag_ms > MISSED_MS.from && lag_ms < MISSED_MS.until + GAP_RECENT_NS / 1e6;
 
 /** @param {import("schema").AgentStatus} agent @param {number} nowNs */
-const hasGone = ({ state, heard_ns }, nowNs) => state === "silent" && nowNs - heard_ns >= GONE_AFTER_NS;
+const hasGone = ({ state, heard_ns, served_ns }, nowNs) =>
+  state === "silent" && nowNs - (served_ns ?? heard_ns) >= GONE_AFTER_NS;
 
 /** @param {Status} status @param {Instance[]} instances @param {Clock[]} clocks @param {boolean} isPartial */
 export function healthVerdict(status, instances, clocks, isPartial) {
