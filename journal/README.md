@@ -40,6 +40,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Sure, over and all clear each need a proof](proofs.md)
 - [An incident remembers what it harmed](incident-memory.md)
 - [The agent's and the verdicts' known bugs, checked whole](gate-checked.md): *record*
+- [One budget of memory for requests](memory-budget.md)
 
 ## Agents and protocols
 

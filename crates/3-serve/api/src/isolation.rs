@@ -2,21 +2,22 @@
 
 use std::sync::{Arc, LazyLock};
 
-use axum::body::{Body, Bytes};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
-use reqpath_platform::{LocalMachine, Machine, Priority, reading_priority, reading_threads};
+use reqpath_platform::{
+    Consumer, LocalMachine, Machine, MemoryBudget, Priority, Reservation, holding, question, reading_priority,
+    reading_threads,
+};
 use tokio::runtime::{Handle, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use crate::Problem;
 use crate::crowd::{is_long, is_of_present};
+use crate::streaming::{self, Streamed};
 
-/// Of all large answers that their readers have yet to take.
-const UNSENT_BYTES_MAX: usize = 512 << 20;
 /// Smaller answers are bounded by the number of connections, and get through when the large ones have no room.
 const SMALL_BYTES_MAX: usize = 64 << 10;
 /// The routes that hold up to 200,000 spans while they make an answer, and how many do so at once. The others wait.
@@ -49,16 +50,24 @@ pub(crate) fn runtime_for_all() -> Handle {
     if reading_priority() == Some(Priority::Low) { THREADS.handle().clone() } else { Handle::current() }
 }
 
+/// For seconds of computing in a question that is otherwise light. Work that has begun cannot be ended, so it must own
+/// the turns and the memory that it uses. `None` if it panics.
+pub(crate) async fn compute_heavily<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    let mut computing = JoinSet::new();
+    computing.spawn_on(async { work() }, HEAVY_THREADS.handle());
+    computing.join_next().await?.ok()
+}
+
 #[derive(Clone)]
 pub(crate) struct Room {
     turns: Arc<Semaphore>,
-    bytes: Arc<Semaphore>,
+    memory: MemoryBudget,
 }
 
-impl Default for Room {
-    fn default() -> Self {
+impl Room {
+    pub fn new(memory: MemoryBudget) -> Self {
         LazyLock::force(&THREADS);
-        Room { turns: Arc::new(Semaphore::new(BULKY_AT_ONCE)), bytes: Arc::new(Semaphore::new(UNSENT_BYTES_MAX)) }
+        Room { turns: Arc::new(Semaphore::new(BULKY_AT_ONCE)), memory }
     }
 }
 
@@ -71,17 +80,27 @@ pub(crate) async fn isolate(
     let (path, address) = (route.as_str(), request.uri());
     let is_bulky = BULKY_ROUTES.contains(&path);
     let is_heavy = is_bulky && path != SCRAPED_ROUTE || FIELDS_ROUTES.contains(&path) || is_long(&route, address);
+    let answer = IS_OF_PRESENT.scope(is_of_present(&route, address), next.run(request));
+    let turn = if is_bulky { room.turns.acquire_owned().await.ok() } else { None };
+    let ((begin, begun), (pieces, taken)) = (oneshot::channel(), mpsc::channel(1));
     // A body is compressed as it is read, so that is done on the same threads.
-    let answer = IS_OF_PRESENT.scope(is_of_present(&route, address), async {
-        let (head, body) = next.run(request).await.into_parts();
-        axum::body::to_bytes(body, usize::MAX).await.ok().map(|body| (head, body))
-    });
-    let _turn = if is_bulky { room.turns.acquire().await.ok() } else { None };
-    // Dropping the set ends the task, so a reader that leaves costs nothing more.
+    let task = async move {
+        let (answer, memory) = question::answer(room.memory.open(Consumer::Readers), answer).await;
+        if answer.extensions().get::<Streamed>().is_none() {
+            return begin.send(gathered(answer, memory).await).is_ok();
+        }
+        drop(turn);
+        let (head, body) = answer.into_parts();
+        begin.send(Ok(Response::from_parts(head, Default::default()))).is_ok() && streaming::pass_on(body, pieces).await
+    };
+    // Dropping the set ends the task at its next pause. It keeps its turn and its memory until then.
     let mut answering = JoinSet::new();
-    answering.spawn_on(answer, if is_heavy { &HEAVY_THREADS } else { &THREADS }.handle());
-    let (head, body) = answering.join_next().await.and_then(Result::ok).flatten().ok_or_else(fault)?;
-    Ok(Response::from_parts(head, room.charge(body)?))
+    answering.spawn_on(task, if is_heavy { &HEAVY_THREADS } else { &THREADS }.handle());
+    let answer = begun.await.map_err(|_| fault())??;
+    Ok(match answer.extensions().get() {
+        Some(Streamed) => streaming::taken_from(answer.into_parts().0, taken, answering),
+        None => answer,
+    })
 }
 
 pub(crate) fn fault() -> Problem {
@@ -89,37 +108,31 @@ pub(crate) fn fault() -> Problem {
     Problem { status: StatusCode::INTERNAL_SERVER_ERROR, error }
 }
 
-impl Room {
-    fn charge(&self, body: Bytes) -> Result<Body, Problem> {
-        let bytes = if body.len() > SMALL_BYTES_MAX { body.len().min(UNSENT_BYTES_MAX) } else { 0 };
-        let full = |_| Problem::unavailable("too many large answers are waiting for their readers");
-        let _charge = self.bytes.clone().try_acquire_many_owned(bytes as u32).map_err(full)?;
-        Ok(Bytes::from_owner(Charged { body, _charge }).into())
-    }
-}
-
-/// Lives until the last byte is written, or the connection ends.
-struct Charged {
-    body: Bytes,
-    _charge: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
-    }
+/// Of the question's memory only the body's is kept, until its last byte is written or the connection ends.
+async fn gathered(answer: Response, mut memory: Reservation) -> Result<Response, Problem> {
+    let (head, body) = answer.into_parts();
+    let body = axum::body::to_bytes(body, usize::MAX).await.map_err(|_| fault())?;
+    memory.try_resize(if body.len() > SMALL_BYTES_MAX { body.len() } else { 0 })?;
+    Ok(Response::from_parts(head, holding(body, memory).into()))
 }
 
 #[cfg(test)]
 mod tests {
     use axum::Router;
+    use axum::body::Body;
     use axum::routing::get;
+    use futures::StreamExt;
+    use reqpath_platform::Memory;
     use tower::ServiceExt;
 
     use super::*;
 
+    fn room() -> Room {
+        Room::new(MemoryBudget::new(|| Memory { used_bytes: 0, limit_bytes: 512 << 20 }))
+    }
+
     fn isolated(routes: Router) -> Router {
-        routes.route_layer(axum::middleware::from_fn_with_state(Room::default(), isolate))
+        routes.route_layer(axum::middleware::from_fn_with_state(room(), isolate))
     }
 
     async fn ask(routes: &Router, path: &str) -> Response {
@@ -180,7 +193,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_search_for_summaries_takes_a_turn() {
-        let (room, path) = (Room::default(), "/api/v3/trace-summaries");
+        let (room, path) = (room(), "/api/v3/trace-summaries");
         let turns = room.turns.clone();
         let routes = Router::new().route(path, get(async move || assert!(turns.available_permits() < BULKY_AT_ONCE)));
         let routes = routes.route_layer(axum::middleware::from_fn_with_state(room, isolate));
@@ -188,8 +201,43 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_question_keeps_its_turn_and_its_memory_while_it_computes_for_a_reader_who_has_left() {
+        let (room, path) = (room(), "/api/v1/export");
+        let (began, go_on) = (Arc::new(Semaphore::new(0)), Arc::new(std::sync::Barrier::new(2)));
+        let (began_there, go_on_there) = (began.clone(), go_on.clone());
+        let computes = async move || {
+            question::charge(1000).unwrap();
+            began_there.add_permits(1);
+            go_on_there.wait();
+            std::future::pending::<()>().await
+        };
+        let routes = Router::new().route(path, get(computes));
+        let routes = routes.route_layer(axum::middleware::from_fn_with_state(room.clone(), isolate));
+        tokio::select! {
+            _ = ask(&routes, path) => unreachable!(),
+            _ = began.acquire() => {}
+        }
+        let held = || (BULKY_AT_ONCE - room.turns.available_permits(), room.memory.reserved_bytes(Consumer::Readers));
+        let meanwhile = held();
+        go_on.wait();
+        assert_eq!(meanwhile, (1, 1000));
+        while held() != (0, 0) {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_streamed_answer_that_meets_a_fault_does_not_end_as_if_it_were_whole() {
+        let item = |number: u32| Some("0".repeat(1000)).filter(|_| number < 500).expect("planted");
+        let breaks = async move || streaming::json_list("[".into(), (0..).map(item), "]");
+        let answer = ask(&isolated(Router::new().route("/", get(breaks))), "/").await;
+        let pieces: Vec<_> = answer.into_body().into_data_stream().map(|piece| piece.is_ok()).collect().await;
+        assert_eq!(pieces, [&[true; 7][..], &[false]].concat());
+    }
+
+    #[tokio::test]
     async fn answers_that_nobody_reads_are_bounded() {
-        let large = async || vec![0u8; UNSENT_BYTES_MAX / 2];
+        let large = async || vec![0u8; 50 << 20];
         let routes = isolated(Router::new().route("/large", get(large)).route("/small", get("small")));
         let unread = [ask(&routes, "/large").await, ask(&routes, "/large").await];
         assert!(unread.iter().all(|answer| answer.status() == StatusCode::OK));

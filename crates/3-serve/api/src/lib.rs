@@ -15,6 +15,7 @@ mod reads;
 mod reasons;
 mod sources;
 mod status_snapshot;
+mod streaming;
 mod tempo;
 pub mod text;
 mod time;
@@ -63,6 +64,7 @@ pub fn ui() -> Router {
 
 /// With `more` routes, which get the same limits.
 pub fn router_with(traces: Arc<dyn Traces>, health: Option<Arc<dyn Health>>, more: Router<Arc<Sources>>) -> Router {
+    let room = isolation::Room::new(traces.memory_budget());
     let sources = Arc::new(Sources::new(traces, health));
     let compression = CompressionLayer::new().quality(CompressionLevel::Fastest);
     Router::new()
@@ -73,7 +75,7 @@ pub fn router_with(traces: Arc<dyn Traces>, health: Option<Arc<dyn Health>>, mor
         .merge(more)
         .route_layer(axum::middleware::from_fn_with_state(Arc::<crowd::Crowd>::default(), crowd::share))
         .route_layer(compression.clone())
-        .route_layer(axum::middleware::from_fn_with_state(isolation::Room::default(), isolation::isolate))
+        .route_layer(axum::middleware::from_fn_with_state(room, isolation::isolate))
         .route_layer(axum::middleware::from_fn_with_state(sources.clone(), metrics::time_request))
         .merge(assets::routes().layer(compression))
         .with_state(sources)

@@ -7,6 +7,7 @@ use axum::extract::rejection::PathRejection;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use reqpath_platform::Shortage;
 use reqpath_store::QueryError;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,16 @@ impl From<QueryError> for Problem {
         match error {
             QueryError::Invalid(_) => Problem::invalid(error),
             QueryError::Unavailable(_) => Problem::unavailable(error),
+            QueryError::Memory(shortage) => shortage.into(),
+        }
+    }
+}
+
+impl From<Shortage> for Problem {
+    fn from(shortage: Shortage) -> Self {
+        match shortage {
+            Shortage::Busy => Problem::unavailable(shortage),
+            Shortage::TooLarge { .. } => Problem::invalid(format!("{shortage}; ask for less, or give the nodes more")),
         }
     }
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use reqpath_blobs::{Peer, Registry};
 use reqpath_platform::hedge::Hedge;
-use reqpath_platform::{Class, NetError, NodeId, Service, tagged};
+use reqpath_platform::{Class, MemoryBudget, NetError, NodeId, Reservation, Service, tagged};
 use reqpath_records::Fingerprint;
 use reqpath_store::{
     Backend, BlockStamp, Effort, Located, Outcome, QueryError, RunStamp, Segment, SegmentTable, Summed, Task,
@@ -63,6 +64,10 @@ impl Backend for Cluster {
         self.0.peers_up().len().max(1) * self.0.platform.machine.cores().div_ceil(2).min(LANES_MAX)
     }
 
+    fn memory_budget(&self) -> MemoryBudget {
+        self.0.memory.clone()
+    }
+
     fn members_max(&self) -> Option<usize> {
         Some(self.0.members_max())
     }
@@ -76,7 +81,7 @@ impl Backend for Cluster {
     }
 
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
-        let outcome = self.share_out(task, &segments, Vec::new()).await;
+        let outcome = self.share_out(task, &segments, Vec::new(), &self.0.reservation()).await;
         self.0.count("query_segments_unread", outcome.segments_unread() as u64);
         outcome
     }
@@ -115,6 +120,7 @@ impl Cluster {
         task: &'a Task,
         segments: &'a [Segment],
         passed_over: Vec<NodeId>,
+        memory: &'a Reservation,
     ) -> BoxFuture<'a, Outcome> {
         Box::pin(async move {
             let (mut peers, own_id) = (self.0.catalog.peers(), self.0.catalog.node_id());
@@ -132,11 +138,15 @@ impl Cluster {
             }
             // This node's own share starts last, so that it does not hold up the requests to the others.
             let run = |(place, share): (&Option<usize>, _)| {
-                self.run_share(place.map(|it| &peers[it]), task, share, &passed_over)
+                self.run_share(place.map(|it| &peers[it]), task, share, &passed_over, memory)
             };
             let mut outcome = Outcome::default();
-            let runs = Vec::from_iter(shares.iter().rev().map(|(place, share)| run((place, &share[..]))));
-            join_all(runs).await.into_iter().for_each(|share| outcome.merge(share));
+            let mut runs =
+                FuturesUnordered::from_iter(shares.iter().rev().map(|(place, share)| run((place, &share[..]))));
+            // Shares overlap, so their sum takes less memory than they do.
+            while let Some(share) = runs.next().await {
+                outcome.merge(share);
+            }
             outcome
         })
     }
@@ -147,10 +157,11 @@ impl Cluster {
         task: &Task,
         segments: &[Segment],
         passed_over: &[NodeId],
+        memory: &Reservation,
     ) -> Outcome {
         let outcome = match peer {
-            Some(peer) => self.run_there_or_elsewhere(peer, task, segments, passed_over).await,
-            None => self.0.run(task, segments).await,
+            Some(peer) => self.run_there_or_elsewhere(peer, task, segments, passed_over, memory).await,
+            None => self.0.run(task, segments, memory).await,
         };
         outcome.unwrap_or_else(|cause| {
             let mut outcome = Outcome::default();
@@ -165,6 +176,7 @@ impl Cluster {
         task: &Task,
         segments: &[Segment],
         passed_over: &[NodeId],
+        memory: &Reservation,
     ) -> Result<Outcome, String> {
         let (node, scan_patience) = (&self.0, SCAN_PATIENCE + PATIENCE_PER_SEGMENT * segments.len() as u32);
         let (patience, budget) = match task.effort() {
@@ -173,10 +185,10 @@ impl Cluster {
         };
         // This node's id stands for all the others.
         let ask = |id| match id == peer.id {
-            true => self.run_there(peer, task, segments).boxed(),
+            true => self.run_there(peer, task, segments, memory).boxed(),
             false => {
                 node.count("query_tasks_taken_back", 1);
-                self.share_out(task, segments, [passed_over, &[peer.id]].concat()).map(Ok).boxed()
+                self.share_out(task, segments, [passed_over, &[peer.id]].concat(), memory).map(Ok).boxed()
             }
         };
         let mut hedge = Hedge::new((node.blobs.health(), budget), [peer.id, node.catalog.node_id()], patience, ask);
@@ -191,10 +203,19 @@ impl Cluster {
     }
 
     /// Replaced segments stay readable for a few seconds, so the peer is told of them in full.
-    async fn run_there(&self, peer: &Peer, task: &Task, segments: &[Segment]) -> Result<Outcome, NetError> {
+    async fn run_there(
+        &self,
+        peer: &Peer,
+        task: &Task,
+        segments: &[Segment],
+        memory: &Reservation,
+    ) -> Result<Outcome, NetError> {
         let ask = async |listing| {
-            let request = Request::run(task, listing);
-            self.0.platform.network.ask(&peer.address, Service::Query, &request, TASK_LIMIT * 2).await
+            let request = vec![tagged::encode(&Request::run(task, listing)).into()];
+            let answer = self.0.platform.network.call(&peer.address, Service::Query, request, TASK_LIMIT * 2).await?;
+            let outcome =
+                task.receive(segments, tagged::plain_bytes(&answer), memory.sibling(), || tagged::decode(&answer));
+            outcome.map_err(|cause| NetError::Refused(format!("unreadable answer: {cause}")))
         };
         match ask(Listing::of(segments)).await {
             Err(NetError::Refused(cause)) if cause == OUTDATED => {

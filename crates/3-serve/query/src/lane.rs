@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_platform::{Machine, Priority, owned};
+use reqpath_platform::{Machine, Priority, Reservation, owned};
 use reqpath_store::{Effort, OUT_OF_TIME, Outcome, Segment, Task};
 use tokio::sync::SemaphorePermit;
 use tokio::task::{JoinSet, yield_now};
@@ -45,8 +45,14 @@ impl Node {
 }
 
 impl Lane {
-    pub fn new(node: Arc<Node>, task: Task, segments: Vec<Segment>, deadline: Instant) -> Box<Self> {
-        Box::new(Lane { node, task, segments, deadline, outcome: Outcome::default() })
+    pub fn new(
+        node: Arc<Node>,
+        task: Task,
+        segments: Vec<Segment>,
+        deadline: Instant,
+        memory: Reservation,
+    ) -> Box<Self> {
+        Box::new(Lane { node, task, segments, deadline, outcome: Outcome::within(memory) })
     }
 
     pub fn start(self: Box<Self>, priority: Priority, running: &mut JoinSet<Box<Lane>>) {

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use reqpath_blobs::{Blobs, Peer, Registry};
 use reqpath_catalog::Catalog;
 use reqpath_platform::hedge::Budget;
-use reqpath_platform::{Platform, Priority, Service, owned};
+use reqpath_platform::{Consumer, MemoryBudget, Platform, Priority, Reservation, Service, owned, question};
 use reqpath_store::{BlockStamp, Engine, Reader};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -40,6 +40,7 @@ pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut Joi
     let cache_bytes = platform.machine.memory().allot(CACHE_BYTES, 12);
     let node = Arc::new(Node {
         reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone(), platform.disk.clone())), cache_bytes),
+        memory: platform.machine.memory_budget(),
         task_slots: Semaphore::new(TASKS_MAX),
         short_task_slots: Semaphore::new(TASKS_MAX),
         sum_slots: Semaphore::new(platform.machine.cores().div_ceil(2)),
@@ -70,6 +71,7 @@ struct Node {
     catalog: Catalog,
     cluster_id: u64,
     reader: Reader,
+    memory: MemoryBudget,
     task_slots: Semaphore,
     short_task_slots: Semaphore,
     /// Each keeps its sums to half of the cores.
@@ -89,6 +91,11 @@ impl Node {
 
     fn members_max(&self) -> usize {
         self.platform.machine.memory().allot(usize::MAX, MEMBERS_SHARE) / MEMBER_BYTES
+    }
+
+    /// Of the question that the caller answers, or else of a request of its own.
+    fn reservation(&self) -> Reservation {
+        question::reservation().unwrap_or_else(|| self.memory.open(Consumer::Readers))
     }
 
     fn count(&self, counter: &'static str, more: u64) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use reqpath_blobs::{BlobId, Blobs, Registry};
-use reqpath_platform::{Disk, Handler, Priority, owned, tagged};
+use reqpath_platform::{Disk, Handler, Priority, Reservation, owned, tagged};
 use reqpath_records::Fingerprint;
 use reqpath_store::{BlockStamp, Effort, Outcome, RunStamp, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub(crate) const TASK_LIMIT: Duration = Duration::from_secs(4);
 /// A task's segments are dealt out to lanes that run at once.
 pub(crate) const LANES_MAX: usize = 4;
 const LANE_SEGMENTS_MIN: usize = 8;
+/// Each of a metric's lanes has tallies of its own. So it gets more lanes than cores only if each can have this much.
+const SPARE_LANE_BYTES: usize = 256 << 20;
 pub(crate) const FAILED: &str = "the query met a fault in reqpath, which a node's log describes";
 
 #[derive(Serialize, Deserialize)]
@@ -106,7 +108,8 @@ impl Source for BlobSource {
 impl Node {
     async fn answer(self: Arc<Self>, mut task: Box<Task>, listing: Listing) -> Result<Bytes, String> {
         task.lower_members_max(self.members_max());
-        Ok(tagged::encode_compressed(&self.run(&task, &self.segments_of(&listing).await?).await?).into())
+        let outcome = self.run(&task, &self.segments_of(&listing).await?, &self.reservation()).await?;
+        Ok(tagged::encode_compressed(&outcome).into())
     }
 
     async fn segments_of(&self, listing: &Listing) -> Result<Vec<Segment>, String> {
@@ -118,8 +121,19 @@ impl Node {
         find().ok_or_else(|| OUTDATED.into())
     }
 
+    fn lanes_max(&self, task: &Task) -> usize {
+        let useful =
+            || self.platform.machine.cores().div_ceil(2).max(self.memory.request_bytes_max() / SPARE_LANE_BYTES);
+        if task.effort() == Effort::Metric { useful().min(LANES_MAX) } else { LANES_MAX }
+    }
+
     /// Reads from other nodes whatever it has no sound copy of.
-    pub(crate) async fn run(self: &Arc<Self>, task: &Task, segments: &[Segment]) -> Result<Outcome, String> {
+    pub(crate) async fn run(
+        self: &Arc<Self>,
+        task: &Task,
+        segments: &[Segment],
+        memory: &Reservation,
+    ) -> Result<Outcome, String> {
         let is_short = matches!(task.effort(), Effort::LookUp | Effort::ShortSum);
         let Ok(_slot) = if is_short { &self.short_task_slots } else { &self.task_slots }.try_acquire() else {
             self.count("query_tasks_refused", 1);
@@ -128,11 +142,12 @@ impl Node {
         let deadline = Instant::now() + TASK_LIMIT;
         let segments = task.sift(&self.reader, segments);
         let batches = task.batches(&segments);
-        let lanes = (segments.len() / LANE_SEGMENTS_MIN).clamp(1, LANES_MAX);
+        let lanes = (segments.len() / LANE_SEGMENTS_MIN).clamp(1, self.lanes_max(task));
         let share = |lane| batches.iter().skip(lane).step_by(lanes).flat_map(|batch| batch.iter().copied()).collect();
         let (mut running, mut outcome) = (JoinSet::new(), Outcome::default());
         for lane in 0..lanes {
-            Lane::new(self.clone(), task.clone(), share(lane), deadline).start(priority_of(task), &mut running);
+            Lane::new(self.clone(), task.clone(), share(lane), deadline, memory.sibling())
+                .start(priority_of(task), &mut running);
         }
         while let Some(lane) = running.join_next().await {
             match lane.map_err(|_| FAILED)?.finish() {

@@ -14,7 +14,7 @@ mod tree;
 mod value;
 
 pub use field::{Detail, Field, Scope};
-pub use metric::{Example, Series, Steps, Tallies, Timing};
+pub use metric::{Example, Series, SeriesSet, Steps, Tallies, Timing};
 pub use parse::{Mistake, Parsed, parse};
 pub use spanset::Spanset;
 pub use syntax::*;

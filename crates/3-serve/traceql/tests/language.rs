@@ -35,6 +35,12 @@ fn traces(count: usize) -> Vec<Trace> {
     traces
 }
 
+fn tallied(query: &Query, traces: &[Trace], steps: Steps) -> Tallies {
+    let (mut tallies, metric) = (Tallies::default(), query.metric.as_ref().unwrap());
+    traces.iter().for_each(|trace| tallies.add(&query.spans, metric, steps, &Tree::new(trace), false));
+    tallies
+}
+
 fn query(text: &str) -> Query {
     parse(text, &[]).unwrap_or_else(|mistake| panic!("{}", mistake.shown_in(text))).query
 }
@@ -212,6 +218,47 @@ fn histograms_comparisons_and_ranks_count_what_plain_counts_do() {
     for step in 0..STEPS.count() {
         let greatest = busiest.iter().filter_map(|series| series.values[step]).reduce(f64::max);
         assert_eq!(Vec::from_iter(top.iter().filter_map(|series| series.values[step])), [greatest.unwrap()]);
+    }
+}
+
+#[test]
+fn ranking_keeps_in_each_step_what_a_plain_sort_keeps() {
+    let (traces, steps) = (traces(60), Steps { step_ns: SECOND_NS / 2, ..STEPS });
+    let series =
+        |text: &str| tallied(&query(text), &traces, steps).into_series(&query(text).metric.unwrap(), steps, 1, 9999).0;
+    for function in ["rate()", "max_over_time(duration)", "quantile_over_time(duration, 0.5, 1)"] {
+        for by in ["name", "trace:id", "name, resource.service.name"] {
+            let text = format!("{{}} | {function} by ({by})");
+            let all = series(&text);
+            for (count, (rank, sign)) in [1, 2, 3, 5, 8, 20, 50, 59, 60, 9999]
+                .into_iter()
+                .flat_map(|it| [(it, ("topk", -1.0)), (it, ("bottomk", 1.0))])
+            {
+                let mut kept = all.clone();
+                for step in 0..steps.count() {
+                    let mut values =
+                        Vec::from_iter(kept.iter_mut().map(|it| &mut it.values[step]).filter(|it| it.is_some()));
+                    values.sort_by(|a, b| (sign * a.unwrap()).total_cmp(&(sign * b.unwrap())));
+                    values.into_iter().skip(count).for_each(|value| *value = None);
+                }
+                kept.retain(|series| series.values.iter().any(Option::is_some));
+                assert_eq!(series(&format!("{text} | {rank}({count})")), kept, "{text} {rank} {count}");
+            }
+        }
+    }
+}
+
+/// Ranking every series in every step took hours and gigabytes for this.
+#[test]
+fn a_large_rank_makes_only_the_series_that_are_asked_for() {
+    let (traces, steps) = (traces(10_000), Steps { step_ns: SECOND_NS / 100, ..STEPS });
+    for rank in ["topk", "bottomk"] {
+        let query = query(&format!("{{}} | rate() by (span:id) | {rank}(1000000)"));
+        let tallies = tallied(&query, &traces, steps);
+        let spans = tallies.spans() as usize;
+        let (series, left_out) = tallies.into_series(query.metric.as_ref().unwrap(), steps, 1, 20);
+        assert!(spans > 30_000, "{spans}");
+        assert_eq!((series.len(), left_out), (20, spans - 20));
     }
 }
 

@@ -10,7 +10,9 @@ pub mod duration;
 pub mod hedge;
 mod local;
 mod memory;
+mod memory_budget;
 mod network;
+pub mod question;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 mod steal;
@@ -27,6 +29,7 @@ pub use local::{
     reading_priority, reading_threads,
 };
 pub use memory::{Memory, Pressure, PressureGauge};
+pub use memory_budget::{Consumer, MemoryBudget, Reservation, Shortage, holding};
 pub use network::{Class, Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
 pub use steal::{ProcessorTime, StealGauge};
 pub use task::{owned, spawn};
@@ -86,6 +89,10 @@ pub trait Machine: Send + Sync + 'static {
     /// As of a moment ago.
     fn memory(&self) -> Memory {
         Memory::UNLIMITED
+    }
+
+    fn memory_budget(&self) -> MemoryBudget {
+        MemoryBudget::default()
     }
 
     /// All zero where the system does not tell.

@@ -41,6 +41,13 @@ pub fn compress(plain: Vec<u8>) -> Vec<u8> {
     [&[COMPRESSED], &zstd::bulk::compress(&plain[1..], 1).expect("memory can be compressed")[..]].concat()
 }
 
+/// The length of a message once it is decompressed.
+pub fn plain_bytes(bytes: &[u8]) -> usize {
+    let stated =
+        bytes.strip_prefix(&[COMPRESSED]).and_then(|body| zstd::zstd_safe::get_frame_content_size(body).ok()?);
+    stated.map_or(bytes.len(), |length| length as usize)
+}
+
 pub fn is_tagged(bytes: &[u8]) -> bool {
     matches!(bytes, [PLAIN | COMPRESSED, ..])
 }

@@ -16,11 +16,12 @@ use reqpath_store::RollupQuery;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::{Parameters, declaring, span_kind, trace_id};
+use super::{Parameters, declaring, reserve_stream, span_kind, trace_id};
 use crate::HashKeys;
 use crate::problem::{Path, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
+use crate::streaming::{encoded, json_list};
 use crate::{Moment, Period};
 
 const USUAL_LOOKBACK_MS: i64 = 24 * 3_600_000;
@@ -53,10 +54,14 @@ async fn trace(State(sources): Shared, keys: HashKeys, Path(id): Path<String>) -
 }
 
 async fn traces(State(sources): Shared, keys: HashKeys, Query(parameters): Query<Parameters>) -> Response {
-    let found = search(&sources, parameters, &keys).await;
-    let partial_because = found.as_ref().map_or(Vec::new(), |(_, partial_because)| partial_because.clone());
-    let traces = found.map(|(traces, _)| Vec::from_iter(traces.iter().map(|it| JaegerTrace::of(it, &partial_because))));
-    declaring(&partial_because, reply(traces))
+    let answer = async {
+        let (traces, partial_because) = search(&sources, parameters, &keys).await?;
+        reserve_stream(&traces).await?;
+        let causes = partial_because.clone();
+        let traces = traces.into_iter().map(move |it| encoded(&JaegerTrace::of(&it, &causes)));
+        Ok(declaring(&partial_because, json_list(r#"{"data":["#.into(), traces, "]}")))
+    };
+    answer.await.unwrap_or_else(|problem| reply(Err::<(), _>(problem)))
 }
 
 async fn search(

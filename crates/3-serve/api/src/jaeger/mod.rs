@@ -10,17 +10,20 @@ use std::sync::Arc;
 use axum::Router;
 use axum::response::{IntoResponse, Response};
 use reqpath_blame::topic;
+use reqpath_platform::question;
 use reqpath_records::{Exchange, Kind, Name, Trace, TraceId};
 
 use crate::HashKeys;
 use crate::problem::Problem;
-use crate::reads::Unread;
+use crate::reads::{Unread, shown_bytes};
 use crate::reasons::explain_reason;
 use crate::sources::Sources;
 use parameters::Parameters;
 
-/// A search answers with whole traces, so it stops at the one that reaches this many spans.
-const SEARCH_SPANS_MAX: u64 = 200_000;
+/// A search answers with whole traces, so it stops at the one that reaches this many spans, or that fills its memory.
+const SEARCH_SPANS_MAX: usize = 200_000;
+/// For the pieces of an answer that are on their way, and for their compression.
+const STREAM_BYTES: usize = 512 << 10;
 
 pub(crate) fn routes() -> Router<Arc<Sources>> {
     legacy::routes().merge(v3::routes()).merge(monitor::routes())
@@ -53,6 +56,11 @@ pub(crate) fn declaring(partial_because: &[String], answer: impl IntoResponse) -
     ((!reasons.is_empty()).then_some([("reqpath-partial", reasons)]), answer).into_response()
 }
 
+/// For an answer that shows one of these at a time.
+async fn reserve_stream(traces: &[Trace]) -> Result<(), Problem> {
+    Ok(question::charge_patiently(traces.iter().map(|it| STREAM_BYTES + shown_bytes(it)).max().unwrap_or(0)).await?)
+}
+
 /// The newest traces that match, and why some may be missing.
 async fn search(
     sources: &Sources,
@@ -61,16 +69,16 @@ async fn search(
     unread: &Unread,
 ) -> Result<(Vec<Trace>, Vec<String>), Problem> {
     let found = sources.search(&parameters.selection()?, keys, unread).await?;
-    let mut spans = 0;
+    let (mut spans, spans_max) = (0, SEARCH_SPANS_MAX.min(sources.traces.spans_max()));
     let fitting = found.traces.iter().take_while(|trace| {
-        let has_room = spans < SEARCH_SPANS_MAX;
-        spans += u64::from(trace.spans);
+        let has_room = spans < spans_max;
+        spans += trace.spans as usize;
         has_room
     });
     let ids: Vec<_> = fitting.map(|trace| trace.id).collect();
     let mut partial_because = found.coverage.partial_because;
     if ids.len() < found.traces.len() {
-        partial_because.push(format!("the answer was cut at {SEARCH_SPANS_MAX} spans"));
+        partial_because.push(format!("the answer was cut at {spans_max} spans"));
     }
     let mut traces = sources.traces.traces(&ids).await?;
     if let Some(id) = parameters.instance_id()? {

@@ -4,20 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use reqpath_otlp::proto::trace::v1::TracesData;
-use reqpath_otlp::{Messages, resource_spans, spans_of, texts};
+use reqpath_otlp::{Links, Messages, resource_spans, spans_of, texts};
 use reqpath_records::{Name, Trace};
 use serde_json::{Value, json};
 
-use super::{Parameters, declaring, trace_id};
+use super::{Parameters, declaring, reserve_stream, trace_id};
 use crate::HashKeys;
 use crate::problem::{Path, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
+use crate::streaming::{encoded, json_list};
 
 struct V3Problem(Problem);
 
@@ -71,7 +70,8 @@ async fn search(
 
 async fn summaries(State(sources): Shared, keys: HashKeys, Query(parameters): Query<Parameters>) -> Answer<Response> {
     let (traces, partial_because) = search(&sources, &parameters, &keys).await?;
-    Ok(declaring(&partial_because, Json(json!({ "summaries": traces.iter().map(summary).collect::<Vec<_>>() }))))
+    let summaries = traces.into_iter().map(|trace| encoded(&summary(&trace)));
+    Ok(declaring(&partial_because, json_list(r#"{"summaries":["#.into(), summaries, "]}")))
 }
 
 async fn traces(State(sources): Shared, keys: HashKeys, Query(parameters): Query<Parameters>) -> Answer<Response> {
@@ -80,32 +80,31 @@ async fn traces(State(sources): Shared, keys: HashKeys, Query(parameters): Query
     if traces.is_empty() && partial_because.is_empty() {
         return Err(Problem::not_found("No traces found").into());
     }
-    Ok(declaring(&partial_because, otlp(&traces)))
+    reserve_stream(&traces).await?;
+    Ok(declaring(&partial_because, otlp(traces)))
 }
 
 async fn trace(State(sources): Shared, keys: HashKeys, Path(id): Path<String>) -> Answer<Response> {
-    Ok(otlp(&[sources.trace(trace_id(&id)?, &keys).await?]))
+    Ok(otlp(vec![sources.trace(trace_id(&id)?, &keys).await?]))
+}
+
+fn otlp(traces: Vec<Trace>) -> Response {
+    let links = Messages::default().link(&traces);
+    let resources = traces.into_iter().flat_map(move |trace| resources_of(trace, &links));
+    json_list(r#"{"result":{"resourceSpans":["#.into(), resources, "]}}")
 }
 
 /// Jaeger UI's schema allows neither an empty parent nor a null status. Captured text cannot match here, since its
 /// quotes are escaped.
-fn otlp(traces: &[Trace]) -> Response {
-    let mut resource_spans = resource_spans(spans_of(traces), &Messages::default().link(traces));
-    let incomplete = BTreeMap::from_iter(
-        traces
-            .iter()
-            .filter(|it| !(it.is_complete() && it.notes.is_empty()))
-            .map(|it| (it.id.0.to_be_bytes().to_vec(), it)),
-    );
+fn resources_of(trace: Trace, links: &Links) -> impl Iterator<Item = String> + use<> {
+    let mut resource_spans = resource_spans(spans_of(std::slice::from_ref(&trace)), links);
+    let warnings = Some(super::warnings(&trace)).filter(|all| !all.is_empty());
     let spans = resource_spans.iter_mut().flat_map(|it| &mut it.scope_spans).flat_map(|it| &mut it.spans);
     for root in spans.filter(|span| span.parent_span_id.is_empty()) {
-        root.attributes
-            .extend(incomplete.get(&root.trace_id).map(|trace| texts("@jaeger@warnings", super::warnings(trace))));
+        root.attributes.extend(warnings.clone().map(|all| texts("@jaeger@warnings", all)));
     }
-    let result = BTreeMap::from([("result", TracesData { resource_spans })]);
-    let text = serde_json::to_string(&result).expect("traces serialize");
-    let text = text.replace(r#""parentSpanId":"","#, "").replace(r#""status":null"#, r#""status":{}"#);
-    ([(CONTENT_TYPE, "application/json")], text).into_response()
+    let mended = |text: String| text.replace(r#""parentSpanId":"","#, "").replace(r#""status":null"#, r#""status":{}"#);
+    resource_spans.into_iter().map(move |it| mended(encoded(&it)))
 }
 
 fn summary(trace: &Trace) -> Value {

@@ -1,7 +1,7 @@
 //! Metrics over time, and as one value for the whole period.
 
-use axum::Json;
 use axum::extract::State;
+use reqpath_platform::{Shortage, question};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use reqpath_traceql::{Example, Function, Metric, Series, Steps};
 use serde_json::{Value, json};
@@ -11,6 +11,7 @@ use crate::jaeger::declaring;
 use crate::problem::{Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
+use crate::streaming::{encoded, json_list};
 use crate::v1::{STEPS_MAX, parse_query};
 use crate::{HashKeys, Length, Period, text};
 
@@ -41,7 +42,7 @@ pub(super) async fn range(State(sources): Shared, keys: HashKeys, Query(asked): 
             let exemplars = series.examples.iter().filter(&mut is_kept).map(|it| exemplar(metric, steps, series, it));
             json!({ "labels": labels(metric, series), "samples": samples(steps, series), "exemplars": Vec::from_iter(exemplars) })
         };
-        all.iter().map(series).collect()
+        kept(all.iter().map(series))
     })
     .await
 }
@@ -53,7 +54,7 @@ pub(super) async fn instant(State(sources): Shared, keys: HashKeys, Query(asked)
         step_ns: period.until_ns() - period.since_ns(),
     };
     answer(&sources, &keys, &asked, steps, |metric, _, all| {
-        all.iter().filter_map(|it| Some(json!({ "labels": labels(metric, it), "value": it.overall? }))).collect()
+        kept(all.iter().filter_map(|it| Some(json!({ "labels": labels(metric, it), "value": it.overall? }))))
     })
     .await
 }
@@ -63,7 +64,7 @@ async fn answer(
     keys: &HashKeys,
     asked: &Parameters,
     steps: impl FnOnce(Period) -> Steps,
-    show: impl FnOnce(&Metric, Steps, &[Series]) -> Vec<Value>,
+    show: impl FnOnce(&Metric, Steps, &[Series]) -> Result<Vec<String>, Shortage>,
 ) -> Answer {
     let (query, status_snapshot, unread) =
         (parse_query(&asked.q, keys)?.query, sources.status_snapshot().await?, Unread::default());
@@ -79,11 +80,15 @@ async fn answer(
     let (status, metrics) = (if notes.is_empty() { "COMPLETE" } else { "PARTIAL" }, jobs(&notes));
     notes
         .extend((measured.one_in > 1).then(|| format!("estimated from one trace in {}", text::count(measured.one_in))));
-    let series = show(metric, steps, &measured.series);
-    Ok(declaring(
-        &notes,
-        Json(json!({ "series": series, "metrics": metrics, "status": status, "message": notes.join("; ") })),
-    ))
+    let series = show(metric, steps, &measured.series)?;
+    let message = encoded(&notes.join("; "));
+    let opening = format!(r#"{{"metrics":{metrics},"status":"{status}","message":{message},"series":["#);
+    Ok(declaring(&notes, json_list(opening, series.into_iter(), "]}")))
+}
+
+/// As text, which takes a fifteenth of the room.
+fn kept(all: impl Iterator<Item = Value>) -> Result<Vec<String>, Shortage> {
+    all.map(|it| encoded(&it)).map(|text| question::charge(text.len()).map(|()| text)).collect()
 }
 
 /// A duration, or a number of seconds.

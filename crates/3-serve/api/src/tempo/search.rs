@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use axum::Json;
 use axum::extract::State;
 use reqpath_otlp::span_id;
 use reqpath_records::{MILLISECOND_NS, Name, PlacedSpan};
@@ -16,6 +15,7 @@ use crate::jaeger::declaring;
 use crate::problem::{Problem, Query};
 use crate::reads::Unread;
 use crate::sources::Shared;
+use crate::streaming::{encoded, json_list};
 use crate::v1::parse_query;
 
 const USUAL_TRACES: usize = 20;
@@ -43,7 +43,7 @@ pub(super) async fn search(State(sources): Shared, keys: HashKeys, Query(asked):
                 "attributes": Vec::from_iter(set.attributes.iter().map(|(name, value)| attribute(name, value))),
             })
         };
-        trace(tree, sets.iter().map(set).collect())
+        encoded(&trace(tree, sets.iter().map(set).collect()))
     };
     let page = (asked.limit(USUAL_TRACES, SEARCH_LIMIT_MAX), None);
     let (traces, _) = sources.matches(&query.spans, period, page, &unread, show).await?;
@@ -51,7 +51,8 @@ pub(super) async fn search(State(sources): Shared, keys: HashKeys, Query(asked):
         unread.refuse()?;
     }
     let partial_because = sources.coverage_of(&query.spans, period, &status_snapshot, &unread).partial_because;
-    Ok(declaring(&partial_because, Json(json!({ "traces": traces, "metrics": jobs(&partial_because) }))))
+    let opening = format!(r#"{{"metrics":{},"traces":["#, jobs(&partial_because));
+    Ok(declaring(&partial_because, json_list(opening, traces.into_iter(), "]}")))
 }
 
 fn length_ns(placed: &PlacedSpan) -> i64 {

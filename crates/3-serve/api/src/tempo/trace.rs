@@ -1,5 +1,6 @@
 //! One request, with its timed-out and queued parts and its SDKs' spans in place.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -8,12 +9,13 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use prost::Message;
+use reqpath_otlp::proto::resource::v1::Resource;
 use reqpath_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Status, TracesData};
 use reqpath_otlp::sdk::SdkSpan;
 use reqpath_otlp::{Links, resource_spans, span_id, spans_of, text};
 use reqpath_records::{SpanId, Trace, TraceId};
 use rustc_hash::FxHashMap;
-use serde_json::json;
+use serde::Serialize;
 
 use super::Answer;
 use crate::HashKeys;
@@ -36,6 +38,13 @@ struct Found {
     message: String,
 }
 
+#[derive(Serialize)]
+struct FoundInJson<'a> {
+    trace: &'a Option<TracesData>,
+    status: &'a str,
+    message: &'a str,
+}
+
 fn bytes(id: SpanId) -> Vec<u8> {
     span_id(id).0.to_be_bytes().into()
 }
@@ -44,7 +53,7 @@ async fn find(sources: &Sources, keys: &HashKeys, id: &str) -> Result<Found, Pro
     let id = trace_id(id)?;
     let family = match sources.trace(id, keys).await {
         Err(absent) if absent.status == StatusCode::NOT_FOUND => {
-            let resource_spans = Vec::from_iter(sources.sent_by_sdks(id).await?.into_iter().map(alone));
+            let resource_spans = by_resource(sources.sent_by_sdks(id).await?);
             let message = "No captured request is known to be this one.".into();
             return if resource_spans.is_empty() {
                 Err(absent)
@@ -78,25 +87,37 @@ fn one_tree(traces: &[Trace], view: &TraceView, Placed { spans: placed, .. }: Pl
         span.parent_span_id = parents.get(&span.span_id).map_or(Vec::new(), |&parent| bytes(parent));
     }
     let offsets_ns = FxHashMap::from_iter(view.spans.iter().map(|span| (span.id, span.clock_offset_ns)));
-    all.extend(placed.into_iter().map(|(mut sdk, request, depth)| {
+    all.extend(by_resource(placed.into_iter().map(|(mut sdk, request, depth)| {
         let (span, offset_ns) = (&mut sdk.span, request.and_then(|id| offsets_ns.get(&id).copied()).unwrap_or(0));
         let times_ns = span.events.iter_mut().map(|event| &mut event.time_unix_nano);
         for time_ns in times_ns.chain([&mut span.start_time_unix_nano, &mut span.end_time_unix_nano]) {
             *time_ns = time_ns.saturating_sub_signed(offset_ns);
         }
         request.filter(|_| depth == 0).into_iter().for_each(|request| span.parent_span_id = bytes(request));
-        alone(sdk)
-    }));
+        sdk
+    })));
     all
 }
 
-fn alone(SdkSpan { resource, scope, span }: SdkSpan) -> ResourceSpans {
-    let mut resource = Arc::unwrap_or_clone(resource);
-    // Grafana drops the spans of a resource with no attributes.
-    resource.attributes.extend(resource.attributes.is_empty().then(|| text("service.name", "unknown_service")));
-    let scope_spans =
-        vec![ScopeSpans { scope: Some(Arc::unwrap_or_clone(scope)), spans: vec![span], schema_url: String::new() }];
-    ResourceSpans { resource: Some(resource), scope_spans, schema_url: String::new() }
+/// Spans that came together share their resource and scope again, which can be far larger than a span.
+fn by_resource(spans: impl IntoIterator<Item = SdkSpan>) -> Vec<ResourceSpans> {
+    let (mut all, mut resources, mut scopes) = (Vec::new(), FxHashMap::default(), FxHashMap::default());
+    for SdkSpan { resource, scope, span } in spans {
+        let place = resources.entry(Arc::as_ptr(&resource)).or_insert_with(|| {
+            let mut own = Resource::clone(&resource);
+            // Grafana drops the spans of a resource with no attributes.
+            own.attributes.extend(own.attributes.is_empty().then(|| text("service.name", "unknown_service")));
+            all.push(ResourceSpans { resource: Some(own), ..ResourceSpans::default() });
+            all.len() - 1
+        });
+        let of_resource = &mut all[*place].scope_spans;
+        let place = scopes.entry((*place, Arc::as_ptr(&scope))).or_insert_with(|| {
+            of_resource.push(ScopeSpans { scope: Some((*scope).clone()), ..ScopeSpans::default() });
+            of_resource.len() - 1
+        });
+        of_resource[*place].spans.push(span);
+    }
+    all
 }
 
 impl Found {
@@ -110,16 +131,16 @@ impl Found {
     }
 }
 
-fn encoded(headers: &HeaderMap, message: &impl Message, json: impl FnOnce() -> serde_json::Value) -> Response {
+fn encoded(headers: &HeaderMap, message: &impl Message, json: impl Serialize) -> Response {
     match headers.get(ACCEPT).is_some_and(|accept| accept == PROTOBUF) {
         true => ([(CONTENT_TYPE, PROTOBUF)], message.encode_to_vec()).into_response(),
-        false => Json(json()).into_response(),
+        false => Json(json).into_response(),
     }
 }
 
 pub(super) async fn bare(State(sources): Shared, keys: HashKeys, headers: HeaderMap, Path(id): Path<String>) -> Answer {
     let trace = find(&sources, &keys, &id).await?.trace.unwrap_or_default();
-    Ok(encoded(&headers, &trace, || json!({ "batches": trace.resource_spans })))
+    Ok(encoded(&headers, &trace, BTreeMap::from([("batches", &trace.resource_spans)])))
 }
 
 /// A trace that is not found is an empty one. Grafana takes a 404 to mean that this route is missing.
@@ -136,5 +157,27 @@ pub(super) async fn wrapped(
         found => found?,
     };
     let status = if found.is_partial { "PARTIAL" } else { "COMPLETE" };
-    Ok(encoded(&headers, &found, || json!({ "trace": found.trace, "status": status, "message": found.message })))
+    Ok(encoded(&headers, &found, FoundInJson { trace: &found.trace, status, message: &found.message }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spans_that_came_together_share_one_copy_of_their_resource() {
+        let of = |name: &str| ResourceSpans {
+            resource: Some(Resource { attributes: vec![text("service.name", name)], ..Resource::default() }),
+            scope_spans: vec![ScopeSpans::default(); 2],
+            ..ResourceSpans::default()
+        };
+        let mut sent = vec![of("a"), of("b")];
+        for number in 0..100u8 {
+            let spans = &mut sent[usize::from(number % 2)].scope_spans[usize::from(number / 2 % 2)].spans;
+            let span = spans.push_mut(Default::default());
+            (span.span_id, span.start_time_unix_nano) = (vec![number + 1; 8], number.into());
+        }
+        sent.iter_mut().flat_map(|it| &mut it.scope_spans).for_each(|it| it.scope = Some(Default::default()));
+        assert_eq!(by_resource(SdkSpan::all_of([TracesData { resource_spans: sent.clone() }])), sent);
+    }
 }

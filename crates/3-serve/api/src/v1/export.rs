@@ -2,23 +2,28 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use reqpath_platform::question;
 use reqpath_records::TraceLine;
-use reqpath_store::{ExportPage, ExportQuery};
+use reqpath_store::{EXPORT_SPANS_MAX, ExportPage, ExportQuery, memory_bytes};
 
 use super::Selection;
 use crate::HashKeys;
 use crate::problem::{Problem, Query};
+use crate::reads::PAGE_SPANS_MIN;
 use crate::sources::Shared;
 
 /// An [`ExportPage`] in postcard's format, which costs a node far less than JSON. It may change with any version.
 pub(crate) const BINARY_PAGE: &str =
     concat!("application/vnd.reqpath.page; form=4; version=", env!("CARGO_PKG_VERSION"));
 const USUAL_SPANS: usize = 50_000;
+/// Of a span in a page, on the safe side.
+const BINARY_SPAN_BYTES: usize = 250;
+const JSON_SPAN_BYTES: usize = 800;
 
 /// Final traces, a page at a time
 ///
 /// Pages follow the order in which traces became final, so passing each page's `Reqpath-Next` as `after`, to any node,
-/// gives every trace exactly once. A page may be empty before the end.
+/// gives every trace exactly once. A page may be short or empty before the end.
 #[utoipa::path(get, path = "/api/v1/export", params(Selection), responses(
     (status = OK, description = "One trace a line, in the trace file format", content_type = "application/jsonl", body = String,
         headers(
@@ -44,14 +49,19 @@ pub(super) async fn export(
     }
     // An export asks often, and with fixed times it need not wait for the cluster's status.
     let now_ns = if selection.is_relative() { sources.status_snapshot().await?.now_ns } else { 0 };
-    let query = ExportQuery {
-        filter: selection.filter(now_ns, &keys)?,
-        after: selection.cursor()?.unwrap_or_default(),
-        spans: selection.limit.unwrap_or(USUAL_SPANS),
-    };
-    let page = sources.traces.export(&query).await?;
-    let encode = if headers.get(ACCEPT).is_some_and(|accept| accept == BINARY_PAGE) { binary } else { lines };
-    Ok(encode(&page))
+    let (filter, after) = (selection.filter(now_ns, &keys)?, selection.cursor()?.unwrap_or_default());
+    let is_binary = headers.get(ACCEPT).is_some_and(|accept| accept == BINARY_PAGE);
+    let span_bytes = if is_binary { BINARY_SPAN_BYTES } else { JSON_SPAN_BYTES };
+    let fitting = (sources.traces.spare_bytes() / (memory_bytes(1) + span_bytes)).max(PAGE_SPANS_MIN);
+    let asked = selection.limit.unwrap_or(USUAL_SPANS);
+    // The store refuses what is past its limit.
+    let spans = if asked <= EXPORT_SPANS_MAX { asked.min(fitting) } else { asked };
+    let reserved = spans.min(fitting);
+    question::charge_patiently(reserved * span_bytes).await?;
+    let page = sources.traces.export(&ExportQuery { filter, after, spans }).await?;
+    let found: usize = page.traces.iter().map(|trace| trace.spans.len()).sum();
+    question::charge_patiently(found.saturating_sub(reserved) * span_bytes).await?;
+    Ok(if is_binary { binary(&page) } else { lines(&page) })
 }
 
 fn binary(page: &ExportPage) -> Response {

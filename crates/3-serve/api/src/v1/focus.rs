@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 
 use reqpath_blame::Directory;
+use reqpath_platform::question;
 use reqpath_records::Trace;
 use reqpath_store::figures::Site;
 use reqpath_store::{Filter, Partial, SEARCH_LIMIT_MAX, Search, SearchAnswer, SearchCursor, TraceSummary};
@@ -90,7 +91,8 @@ impl Focus<'_> {
                     break 'pages;
                 }
                 spans += summaries.iter().map(|trace| u64::from(trace.spans)).sum::<u64>();
-                let traces = sources.traces.traces(&Vec::from_iter(summaries.iter().map(|it| it.id))).await?;
+                let ids = Vec::from_iter(summaries.iter().map(|it| it.id));
+                let traces = question::briefly(sources.traces.traces(&ids)).await?;
                 found.extend(traces.iter().filter_map(|trace| Some((TraceSummary::of(trace), self.measure(trace)?))));
                 if by_slowness {
                     found.sort_by_key(|&(_, duration_ns)| Reverse(duration_ns));

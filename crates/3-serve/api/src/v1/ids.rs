@@ -72,8 +72,14 @@ impl Sources {
         Ok(!self.traces.keyed(&anywhere).await?.noting(unread).is_empty())
     }
 
-    /// By our own id, or else by another tracer's.
+    /// By our own id, or else by another tracer's. Room to show it is charged too.
     pub(crate) async fn trace(&self, id: TraceId, keys: &HashKeys) -> Result<Trace, Problem> {
+        let trace = self.find_trace(id, keys).await?;
+        reqpath_platform::question::charge_patiently(crate::reads::shown_bytes(&trace)).await?;
+        Ok(trace)
+    }
+
+    async fn find_trace(&self, id: TraceId, keys: &HashKeys) -> Result<Trace, Problem> {
         if let Some(trace) = self.traces.trace(id).await? {
             return Ok(trace);
         }

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
+use reqpath_platform::question;
 use reqpath_records::{Kind, Name, Trace};
 use reqpath_store::figures::{Beyond, Site};
 use reqpath_store::{Filter, Partial, Search, SearchAnswer, SearchCursor};
@@ -142,7 +143,7 @@ impl Related {
             others.retain(|id, _| !own.contains_key(id));
             let mut admitted = Vec::from_iter(own.into_values());
             for ids in Vec::from_iter(others.keys().copied()).chunks(TRACES_AT_ONCE) {
-                let traces = sources.traces.traces(ids).await?;
+                let traces = question::briefly(sources.traces.traces(ids)).await?;
                 admitted.extend(traces.iter().filter(|it| self.admits(&search.filter, it)).map(|it| others[&it.id]));
             }
             found.extend(admitted.into_iter().map(|trace| (Reverse(SearchCursor::at(&trace)), trace)));

@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use reqpath_platform::question;
 use reqpath_records::{Kind, Name, SpanId, Trace, TraceId};
 use reqpath_store::figures::Site;
 use reqpath_store::{EXPORT_SPANS_MAX, ExportQuery, Filter, Search};
@@ -141,7 +142,7 @@ impl Sources {
         let mut tally = Tally { is_counted, runs: BTreeMap::new() };
         // A page may be far from full.
         for _ in 0..2 * WHOLE_SPANS_MAX / EXPORT_SPANS_MAX {
-            let page = self.traces.export(&query).await.ok()?;
+            let page = question::briefly(self.traces.export(&query)).await.ok()?;
             page.traces.iter().for_each(|trace| tally.add(trace, 1.0));
             if page.caught_up {
                 return Some(tally.statements(0));

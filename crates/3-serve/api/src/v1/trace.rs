@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use axum::Json;
 use axum::extract::State;
 use reqpath_blame::{Culprit, Doubt, Fault, Party};
+use reqpath_platform::question;
 use reqpath_records::{
     Exchange, Inference, Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId, TraceLine, Trouble,
 };
@@ -18,7 +19,7 @@ use super::messages::{self, Deliveries};
 use super::tree::CulpritView;
 use super::{Place, TraceView, wording};
 use crate::problem::{Answer, Nothing, Path, Problem, Query};
-use crate::reads::Unread;
+use crate::reads::{Unread, shown_bytes};
 use crate::sources::{Shared, Sources};
 use crate::{HashKeys, Period, wall_ns};
 
@@ -163,7 +164,9 @@ pub(super) async fn runner_up(
     let holder = sources.traces.holder(span, call.span.instance.name(), call.start_ns).await?;
     let missing =
         || Problem::not_found(format!("no stored trace holds span {span}: it may still be open, or have expired"));
-    Ok(Json(sources.view(holder.ok_or_else(missing)?).await))
+    let holder = holder.ok_or_else(missing)?;
+    question::charge_patiently(shown_bytes(&holder)).await?;
+    Ok(Json(sources.view(holder).await))
 }
 
 /// Follows `caused_by` and messages both ways, the nearest traces first. What cannot be had is left out, and the view says so.
@@ -177,7 +180,8 @@ pub(crate) async fn family_of(sources: &Sources, asked: Trace) -> Family {
     while !waiting.is_empty() {
         let round: Vec<_> = waiting.drain(..waiting.len().min(LINKED_AT_ONCE)).collect();
         let answers = futures::future::join_all(round.iter().map(|member| store.linked(member)));
-        let (answers, queued) = tokio::join!(answers, messages::follow(store, &round, &mut deliveries, &unread));
+        let both = futures::future::join(answers, messages::follow(store, &round, &mut deliveries, &unread));
+        let ((answers, queued), _memory) = question::apart(both).await;
         let (queued, lacks_queued) = queued.unwrap_or((Vec::new(), true));
         is_cut |= lacks_queued || answers.iter().any(Result::is_err);
         let answers = answers.into_iter().flatten().map(|linked| linked.noting(&unread));
@@ -185,7 +189,10 @@ pub(crate) async fn family_of(sources: &Sources, asked: Trace) -> Family {
             if seen.contains(&relative.id) {
                 continue;
             }
-            if seen.len() > LINKED_TRACES_MAX || relative.spans.len() > spans_left {
+            if seen.len() > LINKED_TRACES_MAX
+                || relative.spans.len() > spans_left
+                || question::charge(shown_bytes(&relative)).is_err()
+            {
                 is_cut = true;
                 continue;
             }

@@ -25,6 +25,7 @@ mod releases;
 mod route;
 mod scene;
 mod shares;
+mod small_node;
 mod status;
 mod strain;
 mod support;

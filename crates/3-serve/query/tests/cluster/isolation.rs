@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use reqpath_platform::{Machine, Memory, Priority, Uptime};
+use reqpath_platform::{Consumer, Machine, Memory, MemoryBudget, Priority, Shortage, Uptime};
 use reqpath_records::SECOND_NS;
 use reqpath_traceql::{Steps, parse};
 use tokio::runtime::{Builder, Handle};
@@ -17,11 +17,18 @@ struct Conditions {
     limit_bytes: AtomicU64,
 }
 
+impl Conditions {
+    fn memory(&self) -> Memory {
+        Memory { used_bytes: 0, limit_bytes: self.limit_bytes.load(Relaxed).wrapping_sub(1) }
+    }
+}
+
 struct Strained {
     machine: Arc<dyn Machine>,
     conditions: Arc<Conditions>,
     computed_ms: AtomicU64,
     low: Handle,
+    budget: MemoryBudget,
 }
 
 impl Machine for Strained {
@@ -46,7 +53,11 @@ impl Machine for Strained {
     }
 
     fn memory(&self) -> Memory {
-        Memory { used_bytes: 0, limit_bytes: self.conditions.limit_bytes.load(Relaxed).wrapping_sub(1) }
+        self.conditions.memory()
+    }
+
+    fn memory_budget(&self) -> MemoryBudget {
+        self.budget.clone()
     }
 
     fn thread_time(&self) -> Duration {
@@ -63,7 +74,9 @@ async fn start(world: reqpath_platform::simulation::World, low: Handle) -> (Clus
     let (mut cluster, conditions) = (Cluster::start(world, Retention::default()).await, Arc::<Conditions>::default());
     let shared = conditions.clone();
     cluster.around_machine = Some(Box::new(move |machine| {
-        Arc::new(Strained { machine, conditions: shared.clone(), computed_ms: 0.into(), low: low.clone() })
+        let conditions = shared.clone();
+        let budget = MemoryBudget::new(move || conditions.memory());
+        Arc::new(Strained { machine, conditions: shared.clone(), computed_ms: 0.into(), low: low.clone(), budget })
     }));
     cluster.hosts.iter().for_each(|host| host.process().kill());
     cluster.nodes = futures::future::join_all((0..NODES).map(|index| cluster.boot(index))).await;
@@ -157,5 +170,49 @@ fn a_sum_of_more_instances_than_fit_in_memory_is_empty_and_says_so() {
             assert_eq!((rollup.members.len(), rollup.partial.is_some()), (members, members == 0));
             assert_eq!(rollup.passed_members_max, (members == 0).then_some(members_max as usize));
         }
+    });
+}
+
+#[test]
+fn metrics_and_look_ups_keep_to_the_memory_of_every_node_that_they_reach() {
+    run(1, |world| async move {
+        let (mut cluster, conditions, _) = start(world, Handle::current()).await;
+        let (now_ns, mut ids) = (cluster.world.now_ns(), Vec::new());
+        for commit in 0..NODES {
+            let traces =
+                Vec::from_iter((0..400).map(|_| rig::one_call(cluster.world.rng.random(), commit as u16, now_ns)));
+            ids.extend(traces.iter().map(|trace| trace.id));
+            assert!(cluster.commit(commit, &traces).await);
+        }
+        sleep(SECOND).await;
+        let steps = Steps { from_ns: now_ns - 9 * SECOND_NS, until_ns: now_ns + SECOND_NS, step_ns: SECOND_NS };
+        let measure = async |by: &str| {
+            let query = parse(&format!("{{}} | count_over_time() by ({by})"), &[]).unwrap().query;
+            let ask = move |node: Arc<rig::Node>| async move { node.traces.measure(&query, steps).await };
+            cluster.on(0, ask).await.unwrap().map(|it| assert!(it.tallies.spans() >= 2_000 && it.partial.is_none()))
+        };
+        let look_up = async |count: usize| {
+            let ids = ids[..count].to_vec();
+            cluster.on(0, |node| async move { node.traces.traces(&ids).await }).await.unwrap().map(|it| it.len())
+        };
+        assert_eq!((measure("trace:id").await, look_up(2_000).await), (Ok(()), Ok(2_000)));
+        // Each node's share fits in the first, and all of them do not. No share fits in the second.
+        for limit_bytes in [4 << 20, 512 << 10] {
+            conditions.limit_bytes.store(limit_bytes + 1, Relaxed);
+            let refusal = measure("trace:id").await.unwrap_err().to_string();
+            assert!(refusal.contains("too many series"), "{refusal}");
+            assert!(matches!(look_up(2_000).await, Err(QueryError::Memory(Shortage::TooLarge { .. }))));
+            assert_eq!((measure("name").await, look_up(10).await), (Ok(()), Ok(10)));
+        }
+        conditions.limit_bytes.store((16 << 20) + 1, Relaxed);
+        let budgets = Vec::from_iter(cluster.nodes.iter().map(|node| node.traces.memory_budget()));
+        let mut others = [(); 2].map(|()| budgets[1].open(Consumer::Readers));
+        others.iter_mut().for_each(|other| other.try_grow(7 << 18).unwrap());
+        let mut small = budgets[1].open(Consumer::Readers);
+        small.try_grow(1 << 19).unwrap();
+        assert_eq!(measure("trace:id").await, Err(Shortage::Busy.into()));
+        drop((others, small));
+        assert_eq!(measure("trace:id").await, Ok(()));
+        assert!(budgets.iter().all(|budget| budget.reserved_bytes(Consumer::Readers) == 0));
     });
 }

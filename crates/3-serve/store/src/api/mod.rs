@@ -7,6 +7,7 @@ mod rollup;
 mod search;
 
 use async_trait::async_trait;
+use reqpath_platform::{MemoryBudget, Shortage};
 use reqpath_records::{Kind, Name, Span, SpanId, Trace, TraceId};
 use reqpath_traceql::{Query, Steps};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ pub use search::*;
 
 #[async_trait]
 pub trait Traces: Send + Sync + 'static {
+    /// Queries reserve here what they hold. Whoever keeps an answer must reserve for it again.
+    fn memory_budget(&self) -> MemoryBudget;
+
     /// Those of the traces that exist, in the order asked for. Data out of reach is an error, never an absence.
     async fn traces(&self, ids: &[TraceId]) -> Result<Vec<Trace>, QueryError>;
 
@@ -79,6 +83,8 @@ pub enum QueryError {
     Invalid(String),
     #[error("stored traces are out of reach: {0}")]
     Unavailable(String),
+    #[error(transparent)]
+    Memory(#[from] Shortage),
 }
 
 impl From<crate::format::Corrupt> for QueryError {

@@ -60,6 +60,7 @@ impl KeyQuery {
             }
             best.sort_by_key(|row| (row.part, row.body.start));
             for near in best.chunk_by(are_near) {
+                outcome.reserve_for(near)?;
                 let traces = near.iter().map(|row| row.sequence).zip(open.traces(near).await?);
                 outcome.traces.extend(traces.filter(|(_, trace)| keys_of(trace).any(|key| self.keys.contains(&key))));
                 self.keep_best(outcome);

@@ -2,6 +2,7 @@
 //!
 //! How many may match is not known beforehand, so a small first round finds out what the whole would cost.
 
+use reqpath_platform::Shortage;
 use reqpath_records::SECOND_NS;
 use reqpath_traceql::{Detail, Function, Metric, Query, Sampling, Spans, Steps, Tree};
 use serde::{Deserialize, Serialize};
@@ -155,6 +156,7 @@ impl Measurement {
             let is_in_time = Bounds { max: last_ns, ..page.start_ns }.overlaps(self.times_ns());
             if self.timings == Timings::Read && is_in_time && is_drawn(number, stride, 1) {
                 open.tally_timings(page, (&self.spans, &self.metric, self.steps), &mut outcome.tallies).await?;
+                outcome.reserve_for_tallies();
             }
         }
         match timed.iter().all(Option::is_some) {
@@ -194,9 +196,14 @@ impl Measurement {
                     outcome.opening_ns += extent.end.saturating_sub(extent.start) * DICTIONARY_BYTE_NS;
                 }
             }
-            let tallies = &mut outcome.tallies;
-            open.visit(&rows, detail, |_, trace| tallies.add(spans, metric, *steps, &Tree::new(trace), rests_on_links))
-                .await?;
+            let tally = |_: &_, trace: &_| {
+                outcome.tallies.add(spans, metric, *steps, &Tree::new(trace), rests_on_links);
+                outcome.reserve_for_tallies();
+            };
+            open.visit(&rows, detail, tally).await?;
+            if outcome.tallies.has_overflowed() {
+                break;
+            }
         }
         outcome.reading_ns += cost_ns;
         Ok(())
@@ -211,7 +218,12 @@ impl<B: Backend> Engine<B> {
         let measurement = Measurement { spans: query.spans.clone(), metric, steps, draw: Draw::ALL, timings };
         let (outcome, draw) = self.insist(|| self.measure_within_budget(&measurement, query.sampling)).await?;
         if outcome.tallies.has_overflowed() {
-            return Err(QueryError::Invalid("there are too many series; group by less, or take longer steps".into()));
+            let advice = "there are too many series; group by less, or take longer steps";
+            return Err(match outcome.shortage {
+                Some(Shortage::Busy) => Shortage::Busy.into(),
+                Some(shortage) => QueryError::Invalid(format!("{advice}: {shortage}")),
+                None => QueryError::Invalid(advice.into()),
+            });
         }
         Ok(Measured { partial: outcome.partial(), one_in: draw.one_in(), tallies: outcome.tallies })
     }
@@ -258,6 +270,7 @@ impl<B: Backend> Engine<B> {
         if sampling != Sampling::AsNeeded || outcome.partial().is_none_or(|partial| partial.cause != OUT_OF_TIME) {
             return Ok((outcome, draw));
         }
+        drop(outcome);
         let draw = Draw::of(draw.one_in() * SECOND_TRY_STRIDE, &size, pieces_min.div_ceil(SECOND_TRY_STRIDE));
         Ok((self.measure_in_rounds(all, draw, &runs, 1).await, draw))
     }
@@ -268,6 +281,7 @@ impl<B: Backend> Engine<B> {
         task.unpack(&mut runs.to_vec(), &mut segments, usize::MAX);
         for round in segments.chunks(segments.len().div_ceil(rounds).max(1)) {
             match outcome.partial().is_some_and(|partial| partial.cause == OUT_OF_TIME) {
+                _ if outcome.tallies.has_overflowed() => break,
                 true => outcome.give_up(round.to_vec(), &[]),
                 false => outcome.merge(self.backend.run(&task, round.to_vec()).await),
             }

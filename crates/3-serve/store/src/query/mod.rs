@@ -15,6 +15,7 @@ mod measure;
 mod plan;
 mod reader;
 mod recount;
+mod reserve;
 mod row_check;
 mod running;
 mod sample;
@@ -27,6 +28,7 @@ use std::cmp::Reverse;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use reqpath_platform::MemoryBudget;
 use reqpath_records::{Fingerprint, MILLISECOND_NS, Name, SECOND_NS, SpanId, Trace, TraceId};
 use reqpath_traceql::{Query, Steps};
 use rustc_hash::FxHashMap;
@@ -44,6 +46,7 @@ pub use digest::{Warmed, digest_number};
 pub use locator::{Located, RunStamp};
 pub use reader::{ReadError, Reader, Source};
 pub(crate) use recount::Strides;
+pub use reserve::memory_bytes;
 pub use task::{Effort, Outcome, Task};
 
 /// How far a root may begin outside the trace that caused it.
@@ -86,6 +89,10 @@ pub trait Backend: Send + Sync + 'static {
     /// How many cores work on one long task, on all nodes together.
     fn lanes(&self) -> usize {
         2
+    }
+
+    fn memory_budget(&self) -> MemoryBudget {
+        MemoryBudget::default()
     }
 
     /// How many cells of members one sum may have.
@@ -222,7 +229,7 @@ fn next_round_segments(segments_read: usize, found: usize, limit: usize) -> usiz
 }
 
 fn unavailable(outcome: Outcome) -> QueryError {
-    QueryError::Unavailable(outcome.cause)
+    outcome.shortage.map_or(QueryError::Unavailable(outcome.cause), QueryError::Memory)
 }
 
 fn check_limit(name: &str, value: usize, max: usize) -> Result<(), QueryError> {
@@ -238,6 +245,10 @@ fn widened(from_ns: i64, to_ns: i64, slack_ns: i64) -> Bounds {
 
 #[async_trait]
 impl<B: Backend> Traces for Engine<B> {
+    fn memory_budget(&self) -> MemoryBudget {
+        self.backend.memory_budget()
+    }
+
     async fn traces(&self, ids: &[TraceId]) -> Result<Vec<Trace>, QueryError> {
         check_limit("the number of traces", ids.len().max(1), SEARCH_LIMIT_MAX)?;
         let mut distinct = sorted(ids.iter().copied());

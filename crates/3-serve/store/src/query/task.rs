@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use reqpath_platform::{Reservation, Shortage, question};
 use reqpath_records::{Name, SpanId, Trace, TraceId};
 use reqpath_traceql::{Detail, Tallies};
 use rustc_hash::FxHashMap;
@@ -25,6 +26,8 @@ use crate::{
 pub(super) const EFFECTS_MAX: usize = 1_000;
 /// No further trace joins an answer that has this many spans.
 pub(super) const ANSWER_SPANS_MAX: usize = 500_000;
+/// Traces that may not be wanted are decoded before that is known.
+const DECODED_SPANS_MAX: usize = 10_000;
 const CHECKED_AT_ONCE_MIN: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,6 +118,11 @@ pub struct Outcome {
     /// The segments that could not be read, and why.
     pub(super) unread: Vec<Segment>,
     pub(super) cause: String,
+    /// Why some are unread, or the tallies have overflowed, if that was for want of memory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) shortage: Option<Shortage>,
+    #[serde(skip)]
+    pub(super) memory: Reservation,
 }
 
 impl TraceSummary {
@@ -155,6 +163,9 @@ impl Outcome {
             self.unread.extend(other.unread);
             self.cause = other.cause;
         }
+        self.shortage = self.shortage.max(other.shortage);
+        self.memory.absorb(other.memory);
+        self.release_spare_memory();
     }
 
     fn add_operation(&mut self, operation: Operation, seen_ns: Bounds) {
@@ -298,18 +309,21 @@ impl Task {
             return self.keep_within_limit(outcome);
         }
         for segment in batch {
-            if self.concerns(&segment.summary.coverage)
-                && !self.is_settled(segment, outcome)
-                && let Err(cause) = self.visit(reader, segment, outcome).await
-            {
-                outcome.add_unread(segment, format_args!("blob {}: {cause}", segment.blob));
+            if self.concerns(&segment.summary.coverage) && !self.is_settled(segment, outcome) {
+                let visited =
+                    if outcome.shortage.is_none() { self.visit(reader, segment, outcome).await } else { Ok(()) };
+                if let Some(shortage) = outcome.shortage {
+                    outcome.add_unread(segment, shortage);
+                } else if let Err(cause) = visited {
+                    outcome.add_unread(segment, format_args!("blob {}: {cause}", segment.blob));
+                }
             }
             self.keep_within_limit(outcome);
         }
     }
 
     pub async fn run_all(&self, reader: &Reader, segments: &[Segment]) -> Outcome {
-        let mut outcome = Outcome::default();
+        let mut outcome = Outcome::within(question::reservation().unwrap_or_default());
         for batch in self.batches(&self.sift(reader, segments)) {
             self.run(reader, batch, &mut outcome).await;
         }
@@ -420,12 +434,13 @@ impl Task {
             while let Some(near) = rows.chunk_by(are_near).next()
                 && !self.is_settled(open.segment, outcome)
             {
-                let mut spans_left = self.spans_left(outcome) as i64;
+                let mut spans_left = self.spans_left(outcome).min(DECODED_SPANS_MAX) as i64;
                 let fills = |row: &Row| {
                     spans_left -= i64::from(row.summary.spans);
                     spans_left <= 0
                 };
                 let taken = near.split_inclusive(fills).next().unwrap_or(near);
+                outcome.reserve_for(taken)?;
                 let traces = taken.iter().map(|row| row.sequence).zip(open.traces(taken).await?);
                 outcome.traces.extend(traces.filter(|(_, trace)| wants_trace(trace)));
                 rows = &rows[taken.len()..];

@@ -1,6 +1,7 @@
 //! Metrics: each node tallies the spans that match, and the one that was asked adds the tallies up and makes series.
 
 mod histogram;
+mod rank;
 mod series;
 mod timing;
 
@@ -14,13 +15,16 @@ use serde::{Deserialize, Serialize};
 use crate::{Field, Function, Metric, Node, Spans, Tree, Value};
 use histogram::{Histogram, bucket_of};
 
-pub use series::Series;
+pub use series::{Series, SeriesSet};
 pub use timing::Timing;
 
 /// Of one query's tallies in one place.
 const BYTES_MAX: usize = 128 << 20;
 /// Roughly, for each label of a series.
 const LABEL_BYTES: usize = 64;
+/// What a cell and a series take beyond their own bytes while a table doubles, or while the cells are put in order.
+const CELL_SLACK_BYTES: usize = 3 * size_of::<Cell>();
+const SERIES_SLACK_BYTES: usize = 128;
 
 /// The last may be shorter than the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +110,10 @@ fn mix(hash: u64, more: u64) -> u64 {
     (product >> 64) as u64 ^ product as u64
 }
 
+fn bytes_of(labels: &[Value]) -> usize {
+    labels.iter().map(|label| LABEL_BYTES + if let Value::Text(text) = label { text.len() } else { 0 }).sum()
+}
+
 impl Tallies {
     /// How many spans were counted.
     pub fn spans(&self) -> u64 {
@@ -124,6 +132,21 @@ impl Tallies {
     /// There were too many series. It then holds none, and takes no more.
     pub fn has_overflowed(&self) -> bool {
         self.0.bytes > BYTES_MAX
+    }
+
+    /// Enough to grow, to be sent, and to be ranked.
+    pub fn memory_bytes(&self) -> usize {
+        let Table { bytes, cells, labels, .. } = &self.0;
+        if self.has_overflowed() {
+            0
+        } else {
+            bytes + cells.len() * CELL_SLACK_BYTES + labels.len() * SERIES_SLACK_BYTES
+        }
+    }
+
+    /// For tallies that have no room to grow.
+    pub fn overflow(&mut self) {
+        self.0 = Table { bytes: BYTES_MAX + 1, ..Table::default() };
     }
 
     /// Counts the trace's spans that match and that begin within the steps.
@@ -153,7 +176,7 @@ impl Tallies {
         (own.spans, own.unsure_spans) = (own.spans + other.spans, own.unsure_spans + other.unsure_spans);
         for (series, labels) in other.labels {
             own.labels.entry(series).or_insert_with(|| {
-                own.bytes += LABEL_BYTES * labels.len();
+                own.bytes += bytes_of(&labels);
                 labels
             });
         }
@@ -172,7 +195,7 @@ impl Tallies {
 
     fn free_if_overflowed(&mut self) {
         if self.has_overflowed() {
-            self.0 = Table { bytes: self.0.bytes, ..Table::default() };
+            self.overflow();
         }
     }
 }
@@ -252,7 +275,7 @@ impl Table {
         let cell = self.cells.entry(place).or_insert_with(|| {
             self.bytes += size_of::<Cell>();
             if let Entry::Vacant(entry) = self.labels.entry(place.0) {
-                self.bytes += LABEL_BYTES * entry.insert(labels()).len();
+                self.bytes += bytes_of(entry.insert(labels()));
             }
             Cell { count: 0, sum: 0.0, min: greatest.value, greatest, histogram: Histogram::default() }
         });

@@ -2,12 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use reqpath_records::SECOND_NS;
-use rustc_hash::FxHashMap;
 
-use super::{Cell, Example, Steps, Tallies};
-use crate::{Fold, Function, Metric, Rank, Type, Value};
+use super::rank::{Cutoffs, Point};
+use super::{Cell, Example, Steps, Table, Tallies, bytes_of};
+use crate::{Fold, Function, Metric, Type, Value};
 
 const COMPARED_AS: &str = "__meta_type";
 
@@ -25,11 +26,24 @@ pub struct Series {
     pub examples: Vec<Example>,
 }
 
-/// A series' cells, each with its step.
+/// The cells that have the same labels. They give one series, or one for each quantile.
 struct Group {
     labels: Vec<Value<'static>>,
-    cells: Vec<(u32, Cell)>,
+    /// Its places among all cells, in order of their steps.
+    cells: Range<usize>,
     spans: u64,
+}
+
+/// All series of a metric, in order and ranked. They would take far more room than their cells, so each is made
+/// only when it is asked for.
+pub struct SeriesSet<'a> {
+    metric: &'a Metric,
+    steps: Steps,
+    one_in: u64,
+    /// Each with its series' hash and its step.
+    cells: Vec<((u64, u32), Cell)>,
+    groups: Vec<Group>,
+    cutoffs: Option<Cutoffs>,
 }
 
 impl Metric {
@@ -60,28 +74,8 @@ impl Metric {
         Some(amount / self.unit())
     }
 
-    fn series(&self, group: &Group, steps: Steps, one_in: u64) -> Vec<Series> {
-        let mut by_step = vec![None; steps.count()];
-        for (step, cell) in &group.cells {
-            by_step.get_mut(*step as usize).into_iter().for_each(|place| *place = Some(cell));
-        }
-        let mut whole = group.cells[0].1.clone();
-        group.cells[1..].iter().for_each(|(_, cell)| whole.merge(cell));
-        let example = |cell: &&Cell| Example { value: cell.greatest.value / self.unit(), ..cell.greatest };
-        let series = |quantile: Option<f64>| {
-            let value = |cell, length_ns| self.value(cell, quantile.unwrap_or(0.0), length_ns, one_in);
-            Series {
-                labels: self.labels(&group.labels, quantile),
-                values: by_step.iter().enumerate().map(|(step, &cell)| value(cell, steps.length_ns(step))).collect(),
-                overall: value(Some(&whole), steps.until_ns - steps.from_ns),
-                spans: group.spans,
-                examples: by_step.iter().flatten().map(example).collect(),
-            }
-        };
-        match &self.function {
-            Function::Quantiles(_, quantiles) => quantiles.iter().map(|&quantile| series(Some(quantile))).collect(),
-            _ => vec![series(None)],
-        }
+    fn quantiles(&self) -> Option<&[f64]> {
+        if let Function::Quantiles(_, quantiles) = &self.function { Some(quantiles) } else { None }
     }
 
     fn labels(&self, values: &[Value<'static>], quantile: Option<f64>) -> Vec<(String, Value<'static>)> {
@@ -113,70 +107,145 @@ impl Cell {
 }
 
 impl Tallies {
-    /// Those with the most spans first, and how many more than `limit` there are. Counts and sums are scaled by `one_in`.
-    pub fn into_series(mut self, metric: &Metric, steps: Steps, one_in: u64, limit: usize) -> (Vec<Series>, usize) {
-        let mut cells = FxHashMap::<u64, Vec<(u32, Cell)>>::default();
-        self.0.cells.into_iter().for_each(|((series, step), cell)| cells.entry(series).or_default().push((step, cell)));
-        let mut groups = Vec::from_iter(cells.into_iter().map(|(series, cells)| Group {
-            labels: self.0.labels.remove(&series).unwrap_or_default(),
-            spans: cells.iter().map(|(_, cell)| cell.count).sum(),
-            cells,
+    /// Counts and sums are scaled by `one_in`.
+    pub fn into_set(self, metric: &Metric, steps: Steps, one_in: u64) -> SeriesSet<'_> {
+        let Table { mut labels, cells, .. } = self.0;
+        let (mut cells, mut end) =
+            (Vec::from_iter(cells.into_iter().filter(|it| (it.0.1 as usize) < steps.count())), 0);
+        cells.sort_unstable_by_key(|(place, _)| *place);
+        let mut groups = Vec::from_iter(cells.chunk_by(|(a, _), (b, _)| a.0 == b.0).map(|own| {
+            end += own.len();
+            let labels = labels.remove(&own[0].0.0).unwrap_or_default();
+            Group { labels, cells: end - own.len()..end, spans: own.iter().map(|(_, cell)| cell.count).sum() }
         }));
+        drop(labels);
         groups.sort_by_cached_key(|it| (Reverse(it.spans), Vec::from_iter(it.labels.iter().map(Value::to_string))));
+        let mut set = SeriesSet { metric, steps, one_in, cells, groups, cutoffs: None };
         if let Function::Compare { top, .. } = metric.function {
-            groups = commonest(groups, top);
+            set.keep_commonest(top);
         }
-        let each = if let Function::Quantiles(_, quantiles) = &metric.function { quantiles.len() } else { 1 };
-        if let Some(rank) = metric.rank {
-            let series = ranked(|| groups.iter().flat_map(|it| metric.series(it, steps, one_in)), rank, steps);
-            let left_out = series.len().saturating_sub(limit);
-            return (series.into_iter().take(limit).collect(), left_out);
-        }
-        let series = groups.iter().flat_map(|group| metric.series(group, steps, one_in)).take(limit).collect();
-        (series, (groups.len() * each).saturating_sub(limit))
+        set.cutoffs = metric.rank.map(|rank| {
+            let counts = metric.value(None, 0.0, 1, 1).is_some();
+            Cutoffs::new(rank, set.count_unranked(), counts, set.points_by_step())
+        });
+        set
+    }
+
+    /// Those with the most spans first, and how many more than `limit` there are.
+    pub fn into_series(self, metric: &Metric, steps: Steps, one_in: u64, limit: usize) -> (Vec<Series>, usize) {
+        let set = self.into_set(metric, steps, one_in);
+        (set.iter().take(limit).collect(), set.count().saturating_sub(limit))
     }
 }
 
-/// Keeps the first values of each field on each side, and adds their totals, which have no value.
-fn commonest(groups: Vec<Group>, top: usize) -> Vec<Group> {
-    let (mut kept, mut totals) = (Vec::new(), BTreeMap::<_, (usize, Group)>::new());
-    for group in groups {
-        let [side, field, _] = &group.labels[..] else { continue };
-        let empty =
-            || (0, Group { labels: vec![side.clone(), field.clone(), Value::Nil], cells: Vec::new(), spans: 0 });
-        let (values, total) = totals.entry((side.to_string(), field.to_string())).or_insert_with(empty);
-        (*values, total.spans) = (*values + 1, total.spans + group.spans);
-        for (step, cell) in &group.cells {
-            match total.cells.binary_search_by_key(step, |it| it.0) {
-                Ok(place) => total.cells[place].1.merge(cell),
-                Err(place) => total.cells.insert(place, (*step, cell.clone())),
-            }
-        }
-        kept.extend((*values <= top).then_some(group));
+impl Series {
+    pub fn memory_bytes(&self) -> usize {
+        let labels = self.labels.iter().map(|(name, value)| name.len() + bytes_of(std::slice::from_ref(value)));
+        size_of::<Self>() + labels.sum::<usize>() + size_of_val(&self.values[..]) + size_of_val(&self.examples[..])
     }
-    totals.into_values().map(|(_, total)| total).chain(kept).collect()
 }
 
-/// In each step only the highest or lowest values stay, and the earlier series of two that tie. The series are made
-/// twice, since all of them may not fit in memory.
-fn ranked<All: Iterator<Item = Series>>(all: impl Fn() -> All, rank: Rank, steps: Steps) -> Vec<Series> {
-    let (sign, count) = match rank {
-        Rank::Top(count) => (-1.0, count),
-        Rank::Bottom(count) => (1.0, count),
-    };
-    let mut best = vec![Vec::<(f64, usize)>::new(); steps.count()];
-    for (number, series) in all().enumerate() {
-        for (best, value) in best.iter_mut().zip(series.values) {
-            if let Some(score) = value.map(|value| sign * value) {
-                best.insert(best.partition_point(|it| it.0 <= score), (score, number));
-                best.truncate(count);
-            }
+impl SeriesSet<'_> {
+    pub fn count(&self) -> usize {
+        self.numbers().count()
+    }
+
+    /// Those with the most spans first.
+    pub fn iter(&self) -> impl Iterator<Item = Series> {
+        self.numbers().map(|number| self.series(number))
+    }
+
+    fn count_in_group(&self) -> usize {
+        self.metric.quantiles().map_or(1, <[f64]>::len)
+    }
+
+    fn count_unranked(&self) -> usize {
+        self.groups.len() * self.count_in_group()
+    }
+
+    /// Of the series that keep a value in some step.
+    fn numbers(&self) -> impl Iterator<Item = usize> {
+        let points = move |number| self.group(number).cells.clone().filter_map(move |cell| self.point(number, cell));
+        (0..self.count_unranked())
+            .filter(move |&it| self.cutoffs.as_ref().is_none_or(|all| all.keep_any(it, points(it))))
+    }
+
+    fn group(&self, number: usize) -> &Group {
+        &self.groups[number / self.count_in_group()]
+    }
+
+    fn quantile(&self, number: usize) -> Option<f64> {
+        self.metric.quantiles().map(|all| all[number % all.len()])
+    }
+
+    fn value(&self, number: usize, cell: Option<&Cell>, length_ns: i64) -> Option<f64> {
+        self.metric.value(cell, self.quantile(number).unwrap_or(0.0), length_ns, self.one_in)
+    }
+
+    fn point(&self, number: usize, cell: usize) -> Option<Point> {
+        let ((_, step), cell) = &self.cells[cell];
+        let step = *step as usize;
+        Some(Point { number, step, value: self.value(number, Some(cell), self.steps.length_ns(step))? })
+    }
+
+    /// Each step's in order of their series.
+    fn points_by_step(&self) -> impl Iterator<Item = Vec<Point>> {
+        let mut by_step = vec![Vec::new(); self.steps.count()];
+        for (place, group) in self.groups.iter().enumerate() {
+            group.cells.clone().for_each(|cell| by_step[self.cells[cell].0.1 as usize].push((place, cell)));
+        }
+        let each = self.count_in_group();
+        let points = move |(place, cell): (usize, usize)| {
+            (place * each..(place + 1) * each).filter_map(move |number| self.point(number, cell))
+        };
+        by_step.into_iter().map(move |cells| cells.into_iter().flat_map(points).collect())
+    }
+
+    fn series(&self, number: usize) -> Series {
+        let (group, steps) = (self.group(number), self.steps);
+        let (cells, mut by_step) = (&self.cells[group.cells.clone()], vec![None; steps.count()]);
+        cells.iter().for_each(|((_, step), cell)| by_step[*step as usize] = Some(cell));
+        let mut whole = cells[0].1.clone();
+        cells[1..].iter().for_each(|(_, cell)| whole.merge(cell));
+        let value = |(step, cell)| {
+            let is_kept = |&value: &f64| self.cutoffs.as_ref().is_none_or(|it| it.keep(Point { number, step, value }));
+            self.value(number, cell, steps.length_ns(step)).filter(is_kept)
+        };
+        let example =
+            |(_, cell): &(_, Cell)| Example { value: cell.greatest.value / self.metric.unit(), ..cell.greatest };
+        Series {
+            labels: self.metric.labels(&group.labels, self.quantile(number)),
+            values: by_step.into_iter().enumerate().map(value).collect(),
+            overall: self.value(number, Some(&whole), steps.until_ns - steps.from_ns),
+            spans: group.spans,
+            examples: cells.iter().map(example).collect(),
         }
     }
-    let thinned = all().enumerate().map(|(number, mut series)| {
-        let is_kept = |best: &Vec<(f64, usize)>| best.iter().any(|it| it.1 == number);
-        series.values.iter_mut().zip(&best).for_each(|(value, best)| *value = value.filter(|_| is_kept(best)));
-        series
-    });
-    thinned.filter(|series| series.values.iter().any(Option::is_some)).collect()
+
+    /// Keeps the first values of each field on each side, and adds their totals, which have no value.
+    fn keep_commonest(&mut self, top: usize) {
+        #[derive(Default)]
+        struct Total {
+            labels: Vec<Value<'static>>,
+            values: usize,
+            by_step: BTreeMap<u32, Cell>,
+        }
+        let (mut kept, mut totals) = (Vec::new(), BTreeMap::<_, Total>::new());
+        for group in std::mem::take(&mut self.groups) {
+            let [side, field, _] = &group.labels[..] else { continue };
+            let empty = || Total { labels: vec![side.clone(), field.clone(), Value::Nil], ..Total::default() };
+            let total = totals.entry((side.to_string(), field.to_string())).or_insert_with(empty);
+            for ((_, step), cell) in &self.cells[group.cells.clone()] {
+                total.by_step.entry(*step).and_modify(|sum| sum.merge(cell)).or_insert_with(|| cell.clone());
+            }
+            total.values += 1;
+            kept.extend((total.values <= top).then_some(group));
+        }
+        for Total { labels, by_step, .. } in totals.into_values() {
+            let (first, spans) = (self.cells.len(), by_step.values().map(|cell| cell.count).sum());
+            self.cells.extend(by_step.into_iter().map(|(step, cell)| ((0, step), cell)));
+            self.groups.push(Group { labels, cells: first..self.cells.len(), spans });
+        }
+        self.groups.extend(kept);
+    }
 }

@@ -6,7 +6,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::reading_threads;
-use crate::{Machine, Memory, Priority, ProcessorTime, Uptime};
+use crate::{Machine, Memory, MemoryBudget, Priority, ProcessorTime, Uptime};
 
 /// A thread that mostly sleeps gets a core as soon as it wakes, however busy the other threads are.
 static URGENT: LazyLock<Runtime> = LazyLock::new(|| {
@@ -34,6 +34,8 @@ fn pool(name: &str, on_start: fn()) -> Runtime {
     pool.max_blocking_threads(*CORES).thread_keep_alive(Duration::MAX).thread_name(name).on_thread_start(on_start);
     pool.build().expect("it has nothing to open")
 }
+
+static BUDGET: LazyLock<MemoryBudget> = LazyLock::new(|| MemoryBudget::new(super::memory::measure));
 
 static BOOT: LazyLock<Option<u128>> = LazyLock::new(|| {
     let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
@@ -88,6 +90,10 @@ impl Machine for LocalMachine {
 
     fn memory(&self) -> Memory {
         super::memory::measure()
+    }
+
+    fn memory_budget(&self) -> MemoryBudget {
+        BUDGET.clone()
     }
 
     fn processor_time(&self) -> ProcessorTime {

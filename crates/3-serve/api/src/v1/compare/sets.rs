@@ -24,7 +24,7 @@ use crate::v1::{Label, Place, Release};
 /// Summaries are cheap, so the entry and the bound of the slow are chosen from more.
 const SURVEYED: usize = 2_000;
 const DRAWN: usize = 500;
-const DRAWN_SPANS_MAX: u32 = 100_000;
+const DRAWN_SPANS_MAX: usize = 100_000;
 const SLOW_SHARE: f64 = 0.05;
 /// Fewer would show nothing, so the slow set takes more than its share, up to a quarter.
 const SLOW_MIN: usize = 20;
@@ -96,10 +96,10 @@ impl Wanted {
 
     async fn draw(self, sources: &Sources, unread: &Unread) -> Result<Drawn, Problem> {
         let Sample { traces: summaries, of, .. } = sources.traces.draw(&self.filter, DRAWN).await?.noting(unread);
-        let mut spans = 0;
+        let (mut spans, spans_max) = (0, DRAWN_SPANS_MAX.min(sources.traces.spans_max() / 3));
         let fitting = summaries.iter().take_while(|trace| {
-            let has_room = spans < DRAWN_SPANS_MAX;
-            spans += trace.spans;
+            let has_room = spans < spans_max;
+            spans += trace.spans as usize;
             has_room
         });
         let ids = Vec::from_iter(fitting.map(|trace| trace.id));

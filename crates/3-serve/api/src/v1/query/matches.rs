@@ -1,5 +1,6 @@
 //! A search's traces, each with the spans that matched.
 
+use reqpath_platform::question;
 use reqpath_records::{SpanId, Trace};
 use reqpath_store::{Filter, Operation, SEARCH_LIMIT_MAX, Search, SearchCursor};
 use reqpath_traceql::{Field, Spans, Spanset, Tree};
@@ -12,6 +13,7 @@ use crate::problem::Problem;
 use crate::reads::Unread;
 use crate::sources::Sources;
 use crate::status_snapshot::StatusSnapshot;
+use crate::streaming::encoded;
 use crate::v1::{Coverage, Place, TraceSummary};
 
 const USUAL_TRACES: usize = 20;
@@ -19,7 +21,10 @@ const USUAL_SPANS: usize = 3;
 const SPANS_MAX: usize = 100;
 /// Of one trace, which `by` may cut into a set for each span.
 const SETS_MAX: usize = 20;
-const SPANS_AT_ONCE: u32 = 100_000;
+const SPANS_AT_ONCE: usize = 100_000;
+/// What a span's field takes while its trace is shown, and what a shown trace takes for each byte of its JSON.
+const SHOWN_FIELD_BYTES: usize = 1500;
+const BYTES_PER_ENCODED_BYTE: usize = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Match {
@@ -54,7 +59,7 @@ pub struct MatchedSpan {
 
 impl Sources {
     /// The newest traces that match, each as `show` gives it, and the cursor of the next page.
-    pub(crate) async fn matches<T>(
+    pub(crate) async fn matches<T: Serialize>(
         &self,
         spans: &Spans,
         period: Period,
@@ -63,15 +68,26 @@ impl Sources {
         show: impl Fn(&Tree, Vec<Spanset>) -> T,
     ) -> Result<(Vec<T>, Option<SearchCursor>), Problem> {
         let found = self.traces.search(&Search { filter: filter(spans, period), limit, after }).await?.noting(unread);
-        let (mut shown, mut total) = (Vec::new(), 0);
+        let (mut shown, mut total, at_once) = (Vec::new(), 0, SPANS_AT_ONCE.min(self.traces.spans_max() / 4));
+        let span_bytes = (1 + spans.shown_fields().len()) * SHOWN_FIELD_BYTES;
         let fills = |trace: &reqpath_store::TraceSummary| {
-            total = if total >= SPANS_AT_ONCE { 0 } else { total } + trace.spans;
-            total >= SPANS_AT_ONCE
+            total = if total >= at_once { 0 } else { total } + trace.spans as usize;
+            total >= at_once
         };
         for some in Vec::from_iter(found.traces.split_inclusive(fills)) {
-            let traces = self.traces.traces(&Vec::from_iter(some.iter().map(|trace| trace.id))).await?;
-            shown
-                .extend(traces.iter().map(Tree::new).map(|it| show(&it, spans.spansets(&it).take(SETS_MAX).collect())));
+            let ids = Vec::from_iter(some.iter().map(|trace| trace.id));
+            let (traces, _memory) = question::apart(self.traces.traces(&ids)).await;
+            for trace in traces? {
+                let tree = Tree::new(&trace);
+                let sets = Vec::from_iter(spans.spansets(&tree).take(SETS_MAX));
+                let count: usize = sets.iter().map(|set| set.spans().take(SPANS_MAX).count()).sum();
+                let mut memory = question::reservation().unwrap_or_default();
+                memory.try_resize(count * span_bytes)?;
+                memory.try_resize(encoded(shown.push_mut(show(&tree, sets))).len() * BYTES_PER_ENCODED_BYTE)?;
+                question::keep(memory);
+                // A reader who has left ends the work here.
+                tokio::task::coop::consume_budget().await;
+            }
         }
         Ok((shown, found.next))
     }

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use super::{Answered, Attribute, Question, up_to};
 use crate::Period;
 use crate::problem::Problem;
-use crate::reads::Unread;
+use crate::reads::{Measured, Unread};
 use crate::sources::Sources;
 use crate::status_snapshot::StatusSnapshot;
 
@@ -70,14 +70,6 @@ pub struct ExampleSpan {
     pub value: f64,
 }
 
-pub(crate) struct Measured {
-    pub series: Vec<traceql::Series>,
-    pub left_out: usize,
-    pub one_in: u64,
-    pub spans: u64,
-    pub unsure_share: Option<f64>,
-}
-
 impl Sources {
     pub(crate) async fn measure(
         &self,
@@ -86,18 +78,11 @@ impl Sources {
         limit: usize,
         unread: &Unread,
     ) -> Result<Measured, Problem> {
-        let metric =
-            query.metric.as_ref().ok_or_else(|| Problem::invalid("this needs a function such as `| rate()`"))?;
+        query.metric.as_ref().ok_or_else(|| Problem::invalid("this needs a function such as `| rate()`"))?;
         if steps.step_ns < MILLISECOND_NS || steps.count() > STEPS_MAX {
             return Err(Problem::invalid(format!("a step must be at least 1ms, and a period have up to {STEPS_MAX}")));
         }
-        let (tallies, one_in) = self.traces.measure(query, steps).await?.noting(unread);
-        let spans = tallies.spans();
-        let unsure_share =
-            metric.rests_on_links(&query.spans).then(|| tallies.unsure_spans() as f64 / spans.max(1) as f64);
-        let (series, left_out) =
-            tallies.into_series(metric, steps, one_in, limit.min(VALUES_MAX / steps.count().max(1)));
-        Ok(Measured { series, left_out, one_in, spans, unsure_share })
+        Ok(self.traces.measure(query, steps, limit.min(VALUES_MAX / steps.count().max(1))).await?.noting(unread))
     }
 }
 
