@@ -4,9 +4,11 @@
 //! sender is answered. They are joined to a trace when it is read, so it makes no difference when they come.
 
 mod commit;
+mod json;
 mod parcel;
 mod read;
 mod request;
+mod rewrite;
 mod routes;
 mod upkeep;
 
@@ -67,4 +69,8 @@ impl Receiver {
         tasks.spawn(owned(receiver.clone().keep_tidy()));
         receiver
     }
+}
+
+fn text(cause: impl ToString) -> String {
+    cause.to_string()
 }

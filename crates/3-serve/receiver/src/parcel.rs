@@ -1,16 +1,30 @@
 //! A parcel's bytes: two sorted tables in compressed pages, and then a head that lists the pages.
+//!
+//! A page is a count and so many entries, each with its key, its time if the parcel is dated, and its value. It is read as
+//! a stream, since one that release 0.3.0 wrote may be as large as a whole request.
 
+use std::io::{self, BufReader, Read, Write};
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use reqpath_segments::Corrupt;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Before it is compressed.
-const PAGE_BYTES: usize = 128 << 10;
-const VERSION: u8 = 1;
+pub(crate) const PAGE_BYTES: usize = 128 << 10;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Its number is a parcel's last byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum Version {
+    /// Only the catalog says when its entries were received.
+    #[default]
+    Undated = 1,
+    /// Each entry says so, and can expire apart from the rest. From level 6.
+    Dated = 2,
+}
+
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Entry {
     pub key: u128,
     pub value: Vec<u8>,
@@ -20,12 +34,16 @@ pub(crate) struct Entry {
 pub(crate) struct Head {
     pub traces: Vec<Page>,
     pub roots: Vec<Page>,
+    #[serde(skip)]
+    pub version: Version,
 }
+
+pub(crate) type Table = fn(&Head) -> &[Page];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Page {
     keys: RangeInclusive<u128>,
-    extent: Range<u64>,
+    pub extent: Range<u64>,
 }
 
 pub(crate) struct Encoded {
@@ -49,98 +67,148 @@ pub(crate) fn extents<'a>(
     table[first..end.max(first)].iter().map(|page| page.extent.clone())
 }
 
-pub(crate) fn decode_page(page: &[u8]) -> Result<Vec<Entry>, Corrupt> {
-    postcard::from_bytes(&zstd::decode_all(page).map_err(Corrupt::new)?).map_err(Corrupt::new)
-}
-
 impl Head {
     pub fn decode(bytes: &[u8]) -> Result<Head, Corrupt> {
-        match bytes.split_last() {
-            Some((&VERSION, head)) => postcard::from_bytes(head).map_err(Corrupt::new),
-            _ => Err(Corrupt::new(format!("it is no parcel of version {VERSION}"))),
-        }
+        let (version, head) = match bytes.split_last() {
+            Some((1, head)) => (Version::Undated, head),
+            Some((2, head)) => (Version::Dated, head),
+            _ => return Err(Corrupt::new("it is no parcel of a known version")),
+        };
+        Ok(Head { version, ..postcard::from_bytes(head).map_err(Corrupt::new)? })
     }
 }
 
-/// The entries are in order.
-fn write_table(
-    bytes: &mut Vec<u8>,
-    entries: impl Iterator<Item = Result<Entry, Corrupt>>,
-) -> Result<Vec<Page>, Corrupt> {
-    let (mut pages, mut entries) = (Vec::new(), entries.peekable());
-    while entries.peek().is_some() {
-        let (mut page, mut page_bytes, start) = (Vec::new(), 0, bytes.len() as u64);
-        while page_bytes < PAGE_BYTES
-            && let Some(entry) = entries.next().transpose()?
-        {
-            page_bytes += page.push_mut(entry).value.len();
-        }
-        let plain = postcard::to_stdvec(&page).expect("entries serialize");
-        bytes.extend(zstd::bulk::compress(&plain, 1).expect("compressing in memory cannot fail"));
-        pages.push(Page { keys: page[0].key..=page[page.len() - 1].key, extent: start..bytes.len() as u64 });
+impl Encoded {
+    pub fn head(&self) -> Result<Head, Corrupt> {
+        Head::decode(&self.bytes[self.bytes.len().saturating_sub(self.head_bytes as usize)..])
     }
-    Ok(pages)
 }
 
-fn write([traces, roots]: [impl Iterator<Item = Result<Entry, Corrupt>>; 2]) -> Result<Encoded, Corrupt> {
-    let mut bytes = Vec::new();
-    let head = Head { traces: write_table(&mut bytes, traces)?, roots: write_table(&mut bytes, roots)? };
-    let head = [postcard::to_stdvec(&head).expect("a head serializes"), vec![VERSION]].concat();
-    bytes.extend(&head);
-    Ok(Encoded { bytes: bytes.into(), head_bytes: head.len() as u32 })
+/// What stands before an entry's value.
+#[derive(Clone, Copy)]
+pub(crate) struct Header {
+    pub key: u128,
+    pub received_ns: Option<i64>,
+    pub bytes: usize,
+}
+
+/// Unpacks only the values that are asked for, one at a time.
+pub(crate) struct PageReader<'a> {
+    plain: BufReader<zstd::Decoder<'static, &'a [u8]>>,
+    version: Version,
+    entries_left: usize,
+    /// Of the last header's value.
+    unread_bytes: usize,
+}
+
+impl<'a> PageReader<'a> {
+    pub fn new(page: &'a [u8], version: Version) -> Result<Self, Corrupt> {
+        let plain = BufReader::new(zstd::Decoder::with_buffer(page).map_err(Corrupt::new)?);
+        let mut reader = PageReader { plain, version, entries_left: 0, unread_bytes: 0 };
+        reader.entries_left = reader.number()?;
+        Ok(reader)
+    }
+
+    pub fn next_header(&mut self) -> Result<Option<Header>, Corrupt> {
+        let Some(entries_left) = self.entries_left.checked_sub(1) else { return Ok(None) };
+        self.entries_left = entries_left;
+        self.copy_value(&mut io::sink())?;
+        let key = self.number()?;
+        let received_ns = (self.version == Version::Dated).then(|| self.number()).transpose()?;
+        self.unread_bytes = self.number()?;
+        Ok(Some(Header { key, received_ns, bytes: self.unread_bytes }))
+    }
+
+    /// Of the last header.
+    pub fn value(&mut self) -> Result<Vec<u8>, Corrupt> {
+        let mut value = Vec::new();
+        value.try_reserve_exact(self.unread_bytes).map_err(Corrupt::new)?;
+        self.copy_value(&mut value).map(|()| value)
+    }
+
+    fn copy_value(&mut self, to: &mut impl Write) -> Result<(), Corrupt> {
+        let bytes = std::mem::take(&mut self.unread_bytes) as u64;
+        let copied = io::copy(&mut (&mut self.plain).take(bytes), to).map_err(Corrupt::new)?;
+        if copied == bytes { Ok(()) } else { Err(Corrupt::BAD_REFERENCE) }
+    }
+
+    fn number<T: DeserializeOwned>(&mut self) -> Result<T, Corrupt> {
+        postcard::from_io((&mut self.plain, &mut [])).map(|(number, _)| number).map_err(Corrupt::new)
+    }
+}
+
+/// Takes the entries of the traces in order, and then those of the roots.
+pub(crate) struct Writer {
+    version: Version,
+    bytes: Vec<u8>,
+    table: Vec<Page>,
+    /// Those of the page that is being filled, with their times.
+    entries: Vec<(Entry, i64)>,
+    entry_bytes: usize,
+}
+
+impl Writer {
+    pub fn new(version: Version) -> Self {
+        Writer { version, bytes: Vec::new(), table: Vec::new(), entries: Vec::new(), entry_bytes: 0 }
+    }
+
+    pub fn written_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn push(&mut self, entry: Entry, received_ns: i64) {
+        self.entry_bytes += entry.value.len();
+        self.entries.push((entry, received_ns));
+        if self.entry_bytes >= PAGE_BYTES {
+            self.end_page();
+        }
+    }
+
+    pub fn end_table(&mut self) -> Vec<Page> {
+        self.end_page();
+        std::mem::take(&mut self.table)
+    }
+
+    pub fn finish(mut self, [traces, roots]: [Vec<Page>; 2]) -> Encoded {
+        let (start, version) = (self.bytes.len(), self.version);
+        postcard::to_io(&Head { traces, roots, version }, &mut self.bytes).expect("a head serializes");
+        self.bytes.push(version as u8);
+        Encoded { head_bytes: (self.bytes.len() - start) as u32, bytes: self.bytes.into() }
+    }
+
+    fn end_page(&mut self) {
+        let Some(((first, _), (last, _))) = self.entries.first().zip(self.entries.last()) else { return };
+        let (keys, start) = (first.key..=last.key, self.bytes.len() as u64);
+        self.compress().expect("compressing in memory cannot fail");
+        self.table.push(Page { keys, extent: start..self.bytes.len() as u64 });
+        self.entry_bytes = 0;
+    }
+
+    fn compress(&mut self) -> io::Result<()> {
+        fn write_number(to: impl Write, number: &impl Serialize) -> io::Result<()> {
+            postcard::to_io(number, to).map(drop).map_err(io::Error::other)
+        }
+        let mut plain = io::BufWriter::new(zstd::Encoder::new(&mut self.bytes, 1)?);
+        write_number(&mut plain, &self.entries.len())?;
+        for (Entry { key, value }, received_ns) in self.entries.drain(..) {
+            write_number(&mut plain, &key)?;
+            if self.version == Version::Dated {
+                write_number(&mut plain, &received_ns)?;
+            }
+            write_number(&mut plain, &value.len())?;
+            plain.write_all(&value)?;
+        }
+        plain.into_inner()?.finish().map(drop)
+    }
 }
 
 /// Takes the traces and the roots.
-pub(crate) fn encode(mut tables: [Vec<Entry>; 2]) -> Encoded {
-    tables.iter_mut().for_each(|table| table.sort_by_key(|entry| entry.key));
-    write(tables.map(|table| table.into_iter().map(Ok))).expect("no entry is an error")
-}
-
-/// It holds one page of each input at a time.
-pub(crate) fn merge(inputs: &[Encoded]) -> Result<Encoded, Corrupt> {
-    let head =
-        |input: &Encoded| Head::decode(&input.bytes[input.bytes.len().saturating_sub(input.head_bytes as usize)..]);
-    let heads = inputs.iter().map(head).collect::<Result<Vec<_>, _>>()?;
-    let tables: [fn(&Head) -> &[Page]; 2] = [|head| &head.traces, |head| &head.roots];
-    write(tables.map(|table| {
-        let mut rests = Vec::from_iter(
-            inputs.iter().zip(&heads).map(|(input, head)| entries(&input.bytes, table(head)).peekable()),
-        );
-        std::iter::from_fn(move || {
-            let keys = rests.iter_mut().filter_map(|rest| Some((rest.peek()?.as_ref().ok().map(|it| it.key), rest)));
-            keys.min_by_key(|(key, _)| *key)?.1.next()
-        })
-    }))
-}
-
-fn entries(bytes: &[u8], table: &[Page]) -> impl Iterator<Item = Result<Entry, Corrupt>> {
-    table.iter().flat_map(|Page { extent, .. }| {
-        match bytes.get(extent.start as usize..extent.end as usize).ok_or(Corrupt::BAD_REFERENCE).and_then(decode_page)
-        {
-            Ok(entries) => entries.into_iter().map(Ok).collect(),
-            Err(cause) => vec![Err(cause)],
-        }
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_merged_parcel_has_every_entry_under_its_key() {
-        let entry = |number: u128| Entry { key: number * 7 % 50, value: vec![number as u8; 9_000] };
-        let inputs =
-            [0..0, 0..300, 300..310, 310..700].map(|numbers| encode([numbers.map(entry).collect(), vec![entry(1)]]));
-        let Encoded { bytes, head_bytes } = merge(&inputs).unwrap();
-        let head = Head::decode(&bytes[bytes.len() - head_bytes as usize..]).unwrap();
-        assert_eq!(entries(&bytes, &head.roots).count(), 4);
-        for key in 0..52 {
-            let pages = Vec::from_iter(extents(&head.traces, &(key..=key)));
-            let found = pages.iter().flat_map(|it| decode_page(&bytes[it.start as usize..it.end as usize]).unwrap());
-            assert!(
-                pages.len() <= 2 && found.filter(|it| it.key == key).eq((0..700).map(entry).filter(|it| it.key == key))
-            );
-        }
-    }
+pub(crate) fn encode(tables: [Vec<Entry>; 2]) -> Encoded {
+    let mut writer = Writer::new(Version::Undated);
+    let tables = tables.map(|mut table| {
+        table.sort_by_key(|entry| entry.key);
+        table.into_iter().for_each(|entry| writer.push(entry, 0));
+        writer.end_table()
+    });
+    writer.finish(tables)
 }

@@ -1,9 +1,11 @@
 //! From the body of an `ExportTraceServiceRequest` to the entries of a parcel.
 
-use std::collections::BTreeMap;
 use std::io::Read;
 
 use bytes::Bytes;
+use prost::encoding::{
+    DecodeContext, WireType, check_wire_type, decode_key, decode_varint, encode_key, encode_varint, skip_field,
+};
 use prost::{DecodeError, Message};
 use reqpath_access::otlp::BODY_BYTES_MAX;
 use reqpath_otlp::proto::common::v1::InstrumentationScope;
@@ -11,11 +13,11 @@ use reqpath_otlp::proto::resource::v1::Resource;
 use reqpath_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData};
 use reqpath_otlp::sdk::Request;
 use reqpath_segments::Bounds;
-use serde::Deserialize;
 
-use crate::parcel::{Entry, root_key};
+use crate::json::transcode;
+use crate::parcel::{Entry, PAGE_BYTES, root_key};
 
-/// JSON is decoded whole, which can take 90 times its size.
+/// JSON takes several times as long to read as protobuf does.
 const JSON_BYTES_MAX: usize = 4 << 20;
 const SPAN_BYTES_MAX: usize = 256 << 10;
 /// Each trace is stored with its own copy of its resource.
@@ -35,7 +37,7 @@ pub enum Unusable {
 
 #[derive(Debug, Default)]
 pub struct Contents {
-    /// By trace id. Each holds a `TracesData`.
+    /// By trace id. Each holds a `TracesData`, and a large trace has many.
     pub(crate) traces: Vec<Entry>,
     /// The requests with which traces begin, by their start.
     pub(crate) roots: Vec<Entry>,
@@ -47,38 +49,61 @@ pub struct Contents {
     pub complaint: String,
 }
 
-/// The levels of OTLP's messages, with what is below left encoded. So a span is stored as it came, with the fields that
-/// this release does not know, and one that is unsound is rejected alone.
-#[derive(Message)]
-struct Outer {
-    #[prost(bytes = "bytes", repeated, tag = 1)]
-    resources: Vec<Bytes>,
+/// In `ResourceSpans` and `ScopeSpans`: the resource or the scope, and what it has. The request's own list has the first.
+const OWNER_TAG: u32 = 1;
+const PARTS_TAG: u32 = 2;
+
+/// A message's parts that have this tag, left encoded and never listed. So a span is stored as it came, with the fields
+/// that this release does not know, one that is unsound is rejected alone, and a million empty ones take no memory.
+fn parts(mut message: &[u8], wanted: u32) -> impl Iterator<Item = Result<&[u8], DecodeError>> {
+    let mut next = move || {
+        while !message.is_empty() {
+            let (tag, wire_type) = decode_key(&mut message)?;
+            let mut field = message;
+            skip_field(wire_type, tag, &mut message, DecodeContext::default())?;
+            if tag == wanted {
+                check_wire_type(WireType::LengthDelimited, wire_type)?;
+                return decode_varint(&mut field).map(|length| Some(&field[..length as usize]));
+            }
+        }
+        Ok(None)
+    };
+    std::iter::from_fn(move || next().transpose())
 }
 
-/// `ResourceSpans` or `ScopeSpans`.
-#[derive(Message)]
-struct Level {
-    #[prost(bytes = "bytes", tag = 1)]
-    owner: Bytes,
-    #[prost(bytes = "bytes", repeated, tag = 2)]
-    parts: Vec<Bytes>,
+fn owner(message: &[u8]) -> Result<&[u8], DecodeError> {
+    parts(message, OWNER_TAG).try_fold(&[][..], |_, later| later)
 }
 
-#[derive(Default, Deserialize)]
-#[serde(default, rename_all = "camelCase")]
-struct Json {
-    resource_spans: Vec<ResourceSpans>,
+pub(crate) fn write_part(message: &mut Vec<u8>, tag: u32, part: &[u8]) {
+    encode_key(tag, WireType::LengthDelimited, message);
+    encode_varint(part.len() as u64, message);
+    message.extend(part);
+}
+
+/// A `TracesData`.
+fn encode_stored<'a>(resource: &[u8], scope: &[u8], spans: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+    let (mut of_scope, mut of_resource, mut all) = (Vec::new(), Vec::new(), Vec::new());
+    for (message, owner) in [(&mut of_scope, scope), (&mut of_resource, resource)] {
+        if !owner.is_empty() {
+            write_part(message, OWNER_TAG, owner);
+        }
+    }
+    spans.for_each(|span| write_part(&mut of_scope, PARTS_TAG, span));
+    write_part(&mut of_resource, PARTS_TAG, &of_scope);
+    write_part(&mut all, OWNER_TAG, &of_resource);
+    all
 }
 
 fn malformed(cause: impl ToString) -> Unusable {
     Unusable::Malformed(cause.to_string())
 }
 
-fn small<T: Message + Default>(bytes: &Bytes, what: &str) -> Result<T, String> {
+fn small<T: Message + Default>(bytes: &[u8], what: &str) -> Result<T, String> {
     if bytes.len() > SPAN_BYTES_MAX {
         return Err(format!("a {what} may take up to {SPAN_BYTES_MAX} bytes"));
     }
-    T::decode(bytes.clone()).map_err(|cause| cause.to_string())
+    T::decode(bytes).map_err(|cause| cause.to_string())
 }
 
 fn check_ids(span: Span) -> Result<Span, String> {
@@ -89,19 +114,30 @@ fn check_ids(span: Span) -> Result<Span, String> {
 
 /// Decodes each level alone, as it was checked. Decoded as one message, a deeply nested value would pass the limit on depth.
 pub(crate) fn decode_stored(entry: &[u8]) -> Result<TracesData, DecodeError> {
-    let of_scope = |bytes| {
-        let Level { owner, parts } = Level::decode(bytes)?;
-        let spans = parts.into_iter().map(Span::decode).collect::<Result<_, _>>()?;
-        Ok(ScopeSpans { scope: Some(InstrumentationScope::decode(owner)?), spans, ..ScopeSpans::default() })
+    let of_scope = |message| {
+        let spans = parts(message, PARTS_TAG).map(|span| Span::decode(span?)).collect::<Result<_, _>>()?;
+        Ok(ScopeSpans { scope: Some(InstrumentationScope::decode(owner(message)?)?), spans, ..ScopeSpans::default() })
     };
-    let of_resource = |bytes| {
-        let Level { owner, parts } = Level::decode(bytes)?;
-        let scope_spans = parts.into_iter().map(of_scope).collect::<Result<_, DecodeError>>()?;
-        Ok(ResourceSpans { resource: Some(Resource::decode(owner)?), scope_spans, ..ResourceSpans::default() })
+    let of_resource = |message| {
+        let scope_spans = parts(message, PARTS_TAG).map(|it| of_scope(it?)).collect::<Result<_, DecodeError>>()?;
+        Ok(ResourceSpans {
+            resource: Some(Resource::decode(owner(message)?)?),
+            scope_spans,
+            ..ResourceSpans::default()
+        })
     };
-    let resource_spans =
-        Outer::decode(entry)?.resources.into_iter().map(of_resource).collect::<Result<_, DecodeError>>()?;
+    let resource_spans = parts(entry, OWNER_TAG).map(|it| of_resource(it?)).collect::<Result<_, DecodeError>>()?;
     Ok(TracesData { resource_spans })
+}
+
+pub(crate) fn count_stored_spans(entry: &[u8]) -> Result<u64, DecodeError> {
+    let mut count = 0;
+    for of_resource in parts(entry, OWNER_TAG) {
+        for of_scope in parts(of_resource?, PARTS_TAG) {
+            count += parts(of_scope?, PARTS_TAG).try_fold(0, |count, span| span.map(|_| count + 1))?;
+        }
+    }
+    Ok(count)
 }
 
 impl Contents {
@@ -115,29 +151,37 @@ impl Contents {
                 .map_err(malformed)?;
             body = plain.into();
         }
+        let mut json_complaint = None;
         if body.len() > bytes_max {
             return Err(Unusable::TooLarge(bytes_max));
         } else if encoding == Encoding::Json && !body.is_empty() {
-            let Json { resource_spans } = serde_json::from_str(&String::from_utf8_lossy(&body)).map_err(malformed)?;
-            body = TracesData { resource_spans }.encode_to_vec().into();
+            let transcoded = transcode(&String::from_utf8_lossy(&body)).map_err(malformed)?;
+            (body, json_complaint) = (transcoded.protobuf.into(), transcoded.complaint);
         }
         let mut contents = Contents::default();
-        for resource in Outer::decode(body).map_err(malformed)?.resources {
-            let Level { owner, parts } = Level::decode(resource).map_err(malformed)?;
-            let resource = small::<Resource>(&owner, "resource");
-            for scope in parts {
-                contents.add(&owner, resource.as_ref(), Level::decode(scope).map_err(malformed)?)?;
+        for of_resource in parts(&body, OWNER_TAG) {
+            let of_resource = of_resource.map_err(malformed)?;
+            let encoded = owner(of_resource).map_err(malformed)?;
+            let resource = small::<Resource>(encoded, "resource");
+            for of_scope in parts(of_resource, PARTS_TAG) {
+                contents.add(encoded, resource.as_ref(), of_scope.map_err(malformed)?)?;
             }
         }
-        Ok(contents)
+        Ok(Contents { complaint: json_complaint.unwrap_or(contents.complaint), ..contents })
     }
 
-    fn add(&mut self, owner: &Bytes, resource: Result<&Resource, &String>, scope: Level) -> Result<(), Unusable> {
-        let resource = resource.map_err(String::clone);
-        let resource = small::<InstrumentationScope>(&scope.owner, "scope").and(resource);
-        let mut traces = BTreeMap::<u128, Vec<Bytes>>::new();
-        for bytes in scope.parts {
-            let (resource, span) = match resource.clone().and_then(|it| Ok((it, check_ids(small(&bytes, "span")?)?))) {
+    fn add(
+        &mut self,
+        encoded_resource: &[u8],
+        resource: Result<&Resource, &String>,
+        of_scope: &[u8],
+    ) -> Result<(), Unusable> {
+        let scope = owner(of_scope).map_err(malformed)?;
+        let resource = small::<InstrumentationScope>(scope, "scope").and(resource.map_err(String::clone));
+        let mut spans = Vec::new();
+        for bytes in parts(of_scope, PARTS_TAG) {
+            let bytes = bytes.map_err(malformed)?;
+            let (resource, span) = match resource.clone().and_then(|it| Ok((it, check_ids(small(bytes, "span")?)?))) {
                 Ok(both) => both,
                 Err(complaint) => {
                     (self.rejected, self.complaint) = (self.rejected + 1, complaint);
@@ -146,17 +190,23 @@ impl Contents {
             };
             let request = Request::of(resource, &span);
             (self.spans, self.start_ns) = (self.spans + 1, self.start_ns.union(Bounds::at(request.start_ns)));
-            traces.entry(request.trace.0).or_default().push(bytes);
+            spans.push((request.trace.0, bytes));
             if Request::is_first(&span) {
                 let value = postcard::to_stdvec(&request).expect("a request serializes");
                 self.grow(self.bytes + value.len())?;
                 self.roots.push(Entry { key: root_key(request.start_ns), value });
             }
         }
-        for (key, parts) in traces {
-            let scope = Level { owner: scope.owner.clone(), parts }.encode_to_vec();
-            let resource = Level { owner: owner.clone(), parts: vec![scope.into()] }.encode_to_vec();
-            let value = Outer { resources: vec![resource.into()] }.encode_to_vec();
+        spans.sort_by_key(|&(trace, _)| trace);
+        // An entry is unpacked whole, so it ends at the size of a page. It is never mostly a copy of its resource.
+        let (entry_bytes_max, mut entry_bytes) = (PAGE_BYTES.max(encoded_resource.len() + scope.len()), 0);
+        let share_entry = |(trace, span): &(u128, &[u8]), next: &(u128, &[u8])| {
+            let is_shared = *trace == next.0 && entry_bytes + span.len() < entry_bytes_max;
+            entry_bytes = if is_shared { entry_bytes + span.len() } else { 0 };
+            is_shared
+        };
+        for spans in spans.chunk_by(share_entry) {
+            let (key, value) = (spans[0].0, encode_stored(encoded_resource, scope, spans.iter().map(|it| it.1)));
             self.grow(self.bytes + value.len())?;
             self.traces.push(Entry { key, value });
         }
@@ -176,7 +226,7 @@ impl Contents {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::io::Write;
 
     use rand::rngs::SmallRng;
@@ -191,7 +241,7 @@ mod tests {
         "name":"GET /","kind":2,"startTimeUnixNano":"1544712660000000000","endTimeUnixNano":1544712661000000000,"later":{"a":[]},
         "attributes":[{"key":"client.port","value":{"intValue":"4711"}}],"status":{"code":2}}]}]}]}"#;
 
-    fn request(resource_bytes: usize, spans: impl Iterator<Item = Span>) -> Vec<u8> {
+    pub fn request(resource_bytes: usize, spans: impl Iterator<Item = Span>) -> Vec<u8> {
         let resource =
             Some(Resource { attributes: vec![text("a", "b".repeat(resource_bytes))], ..Resource::default() });
         let scope_spans = vec![ScopeSpans { spans: spans.collect(), ..ScopeSpans::default() }];
@@ -199,7 +249,7 @@ mod tests {
             .encode_to_vec()
     }
 
-    fn span(trace: u128, name: &str) -> Span {
+    pub fn span(trace: u128, name: &str) -> Span {
         Span { trace_id: trace.to_be_bytes().into(), span_id: vec![1; 8], name: name.into(), ..Span::default() }
     }
 
@@ -249,6 +299,24 @@ mod tests {
         assert_eq!(too_large(gzip(&vec![0; BODY_BYTES_MAX + 1]), true), Unusable::TooLarge(BODY_BYTES_MAX));
         let repeated = request(200_000, (1..1_000).map(|trace| span(trace, "")));
         assert_eq!(too_large(repeated.into(), false), Unusable::TooLarge(CONTENTS_BYTES_MAX));
+    }
+
+    #[test]
+    fn a_large_trace_is_cut_into_entries_of_about_a_page() {
+        let spans = (1..=3_000_u64).map(|id| Span { span_id: id.to_be_bytes().into(), ..span(1, &"x".repeat(1_000)) });
+        let contents = Contents::decode(request(1, spans).into(), Encoding::Protobuf, false).unwrap();
+        assert!(contents.traces.len() < 30 && contents.traces.iter().all(|it| it.value.len() < PAGE_BYTES + 2_000));
+        assert_eq!(contents.read_back().unwrap().len(), 3_000);
+    }
+
+    #[test]
+    fn empty_spans_take_no_memory() {
+        let json = format!(r#"{{"resourceSpans":[{{"scopeSpans":[{{"spans":[{}{{}}]}}]}}]}}"#, "{},".repeat(99_999));
+        let protobuf = request(1, (0..100_000).map(|_| Span::default()));
+        for (body, encoding) in [(Bytes::from(json), Encoding::Json), (protobuf.into(), Encoding::Protobuf)] {
+            let decode = || assert_eq!(Contents::decode(body.clone(), encoding, false).unwrap().rejected, 100_000);
+            assert!(allocation_counter::measure(decode).bytes_max < 2 * body.len() as u64);
+        }
     }
 
     /// A short, seeded form of `fuzz/targets/request.rs`.

@@ -3,18 +3,38 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_blobs::Registry;
-use reqpath_catalog::{Command, Parcel, ParcelCommand};
-use reqpath_segments::RETENTION_PARTS;
+use reqpath_blobs::{BlobId, Registry};
+use reqpath_catalog::{Allowance, Command, Parcel, ParcelCommand};
+use reqpath_segments::{Due, RETENTION_PARTS};
 use rustc_hash::FxHashSet;
 use tokio::time::sleep;
 
-use crate::Receiver;
-use crate::parcel::{Encoded, merge};
+use crate::parcel::{Encoded, Version};
+use crate::rewrite::{Input, Output, merge, trim};
+use crate::{Receiver, text};
 
 const PAUSE: Duration = Duration::from_secs(1);
 const INPUTS_MAX: usize = 16;
+/// A merge's inputs and its output each take at most twice this.
 const LARGE_BYTES: u64 = 16 << 20;
+
+#[derive(Debug, PartialEq)]
+enum Job<'a> {
+    Merge(&'a [Parcel]),
+    Trim { input: &'a Parcel, until_ns: i64 },
+}
+
+/// For the parcels that do not expire whole.
+fn jobs<'a>(parcels: &'a [Parcel], allowance: &Allowance, expired: &FxHashSet<BlobId>) -> Vec<Job<'a>> {
+    let trims = parcels.iter().filter_map(|input| match allowance.due(input) {
+        Due::Part { until_ns } => Some(Job::Trim { input, until_ns }),
+        _ => None,
+    });
+    let covered_ns_max = allowance.all_ns / RETENTION_PARTS as i64;
+    let large_bytes = LARGE_BYTES.min(allowance.parcel_bytes_min() / RETENTION_PARTS);
+    let runs = parcels.split(|parcel| expired.contains(&parcel.blob));
+    trims.chain(runs.flat_map(|run| merges(run, covered_ns_max, large_bytes)).map(Job::Merge)).collect()
+}
 
 /// Neighbours of one level, once they are many or large.
 fn merges(mut parcels: &[Parcel], covered_ns_max: i64, large_bytes: u64) -> Vec<&[Parcel]> {
@@ -23,7 +43,8 @@ fn merges(mut parcels: &[Parcel], covered_ns_max: i64, large_bytes: u64) -> Vec<
         let mut bytes = 0;
         let fits = |parcel: &&Parcel| {
             let is_like = parcel.level == first.level && parcel.bytes < large_bytes && bytes < large_bytes;
-            let fits = is_like && parcel.received_ns.max.saturating_sub(first.received_ns.min) <= covered_ns_max;
+            let covered_ns = parcel.received_ns.union(first.received_ns);
+            let fits = is_like && covered_ns.max.saturating_sub(covered_ns.min) <= covered_ns_max;
             bytes += if fits { parcel.bytes } else { 0 };
             fits
         };
@@ -63,33 +84,56 @@ impl Receiver {
             self.propose(ParcelCommand::Expire(expired)).await?;
         }
         let peers = Vec::from_iter(self.catalog.peers().into_iter().filter(|peer| peer.up && !peer.draining));
-        let covered_ns_max = allowance.all_ns / RETENTION_PARTS as i64;
-        let large_bytes = LARGE_BYTES.min(allowance.parcel_bytes_min() / RETENTION_PARTS);
-        for inputs in
-            parcels.split(|it| going.contains(&it.blob)).flat_map(|run| merges(run, covered_ns_max, large_bytes))
-        {
-            let owner = (inputs[0].bytes as usize).checked_rem(peers.len()).map(|place| peers[place].id);
-            if owner == Some(self.catalog.id()) {
-                self.merge(inputs).await?;
-            }
+        let (version, mut outcome) =
+            (if self.catalog.has_sixth_level() { Version::Dated } else { Version::Undated }, Ok(()));
+        for job in jobs(&parcels, &allowance, &going) {
+            let (Job::Merge([first, ..]) | Job::Trim { input: first, .. }) = job else { continue };
+            let owner = (first.bytes as usize).checked_rem(peers.len()).map(|place| peers[place].id);
+            // A job that fails, as for a lost parcel, does not hold up the others.
+            outcome = outcome.and(match job {
+                _ if owner != Some(self.catalog.id()) => Ok(()),
+                Job::Merge(inputs) => self.merge(inputs, version).await,
+                Job::Trim { input, until_ns } if version == Version::Dated => self.trim(input, until_ns).await,
+                Job::Trim { .. } => Ok(()),
+            });
         }
-        Ok(())
+        outcome
     }
 
-    async fn merge(&self, parcels: &[Parcel]) -> Result<(), String> {
+    async fn input(&self, parcel: &Parcel) -> Result<Input, String> {
+        let bytes = self.blobs.read(parcel.blob, 0..parcel.bytes).await.map_err(text)?;
+        Ok(Input { encoded: Encoded { bytes, head_bytes: parcel.head_bytes }, received_ns: parcel.received_ns.max })
+    }
+
+    async fn merge(&self, parcels: &[Parcel], version: Version) -> Result<(), String> {
         let mut inputs = Vec::new();
         for parcel in parcels {
-            let bytes = self.blobs.read(parcel.blob, 0..parcel.bytes).await.map_err(|cause| cause.to_string())?;
-            inputs.push(Encoded { bytes, head_bytes: parcel.head_bytes });
+            inputs.push(self.input(parcel).await?);
         }
-        let merged = self.platform.compute_bulk(move || merge(&inputs)).await.map_err(|cause| cause.to_string())?;
-        let output = self.blobs.put_replacement(vec![merged.bytes]).await.map_err(|cause| cause.to_string())?;
-        let inputs = parcels.iter().map(|parcel| parcel.blob).collect();
-        self.propose(ParcelCommand::Merge { inputs, output, head_bytes: merged.head_bytes }).await
+        let merging = self.platform.compute_bulk(move || merge(&inputs, version, 2 * LARGE_BYTES as usize));
+        let (Encoded { bytes, head_bytes }, count) = merging.await.map_err(text)?;
+        let output = self.blobs.put_replacement(vec![bytes]).await.map_err(text)?;
+        let inputs = parcels[..count].iter().map(|parcel| parcel.blob).collect();
+        self.propose(ParcelCommand::Merge { inputs, output, head_bytes }).await
+    }
+
+    async fn trim(&self, parcel: &Parcel, until_ns: i64) -> Result<(), String> {
+        let input = self.input(parcel).await?;
+        let Output { encoded: Encoded { bytes, head_bytes }, received_ns, spans_expired } =
+            self.platform.compute_bulk(move || trim(input, until_ns)).await.map_err(text)?;
+        let output = self.blobs.put_to_free_room(vec![bytes]).await.map_err(text)?;
+        // Retention may have been lengthened meanwhile.
+        self.catalog.barrier().await.map_err(text)?;
+        let members = self.catalog.members();
+        let now = self.catalog.read(|state| state.allowance(&members));
+        if now.now_ns.saturating_sub(now.all_ns) < until_ns {
+            return Ok(());
+        }
+        self.propose(ParcelCommand::Trim { input: parcel.blob, output, head_bytes, received_ns, spans_expired }).await
     }
 
     async fn propose(&self, command: ParcelCommand) -> Result<(), String> {
-        self.catalog.propose(Command::Parcels(command)).await.map(drop).map_err(|cause| cause.to_string())
+        self.catalog.propose(Command::Parcels(command)).await.map(drop).map_err(text)
     }
 }
 

@@ -15,7 +15,7 @@ pub struct Parcel {
     pub spans: u64,
     /// Of its spans, on their senders' clocks.
     pub start_ns: Bounds,
-    /// On retention's clock.
+    /// By the nodes' wall clocks, as traces are stamped. Before level 6, by retention's.
     pub received_ns: Bounds,
     /// How often its spans have been merged.
     pub level: u8,
@@ -43,6 +43,14 @@ pub enum ParcelCommand {
         head_bytes: u32,
     },
     Expire(Vec<BlobId>),
+    /// From level 6. The output is what was received in these times, and the input's other spans expire.
+    Trim {
+        input: BlobId,
+        output: NewBlob,
+        head_bytes: u32,
+        received_ns: Bounds,
+        spans_expired: u64,
+    },
 }
 
 impl Parcels {
@@ -85,6 +93,15 @@ impl Parcels {
                 });
                 self.all.insert(first, merged);
                 inputs.into_iter().for_each(|input| blobs.release(input));
+            }
+            ParcelCommand::Trim { input, output, head_bytes, received_ns, spans_expired } => {
+                let parcel = self.all.iter_mut().find(|parcel| parcel.blob == input).ok_or(Rejection::Conflict)?;
+                let spans = parcel.spans.checked_sub(spans_expired).ok_or(Rejection::Conflict)?;
+                blobs.admit(&output)?;
+                blobs.settle(output.id);
+                blobs.release(input);
+                *parcel = Parcel { blob: output.id, bytes: output.bytes, head_bytes, spans, received_ns, ..*parcel };
+                self.expired += spans_expired;
             }
             ParcelCommand::Expire(old) => self.expired += self.remove(blobs, |_, blob| old.contains(&blob)),
         }
