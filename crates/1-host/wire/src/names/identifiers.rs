@@ -70,12 +70,14 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, words: &mut Word
     let is_host = matches!(spelling, Spelling::Host | Spelling::ClusterHost);
     let (main, main_place) = main_part(text, spelling);
     let (start, mut offset, mut follows, mut follows_value) = (out.len(), 0, Follows::Nothing, false);
-    for part in text.split(|byte| SEPARATORS.contains(byte)) {
+    let in_ids = parts_of_ids(text);
+    for (part, is_in_id) in text.split(|byte| SEPARATORS.contains(byte)).zip(in_ids) {
         // A piece of a random id may be a word by chance.
         let is_scrap = follows_value && (part.len() <= SHORT_WORD_BYTES + 1 || part.iter().all(u8::is_ascii_hexdigit));
         let is_joined = offset > 0 && b"_-".contains(&text[offset - 1]);
         // `user.created` is an event and `user_profile` one name, but `user.page` may be a person.
-        let is_handle = follows == Follows::Owner && !is_host && !is_joined && !is_action(part);
+        let is_handle =
+            follows == Follows::Owner && !is_host && spelling != Spelling::Code && !is_joined && !is_action(part);
         let place = match follows {
             _ if main.contains(&offset) => main_place,
             Follows::Owner => Place::Owned,
@@ -84,10 +86,11 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, words: &mut Word
             _ => Place::Plain,
         };
         let mut shown = match part {
-            _ if out.len() - start >= BYTES_MAX => Shown::Variable,
+            _ if out.len() - start >= BYTES_MAX || is_in_id => Shown::Variable,
             _ if words.is_revealed(part) => Shown::Plainly,
             _ if is_handle || (is_scrap && is_joined) => Shown::Variable,
             _ if is_numbered(part, spelling) || (is_host && listed(part, PROVIDERS).is_some()) => Shown::Plainly,
+            _ if is_compound(part, spelling) => Shown::Plainly,
             _ => show(part, place),
         };
         let is_bounded = !main.contains(&offset) || spelling == Spelling::Key;
@@ -113,6 +116,34 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, words: &mut Word
         follows_value = shown == Shown::Variable;
         offset += part.len() + 1;
     }
+}
+
+/// For each part, whether it is in a run of short hex numbers, as in a MAC or IPv6 address. Alone it could be a word.
+fn parts_of_ids(text: &[u8]) -> Vec<bool> {
+    let parts = Vec::from_iter(text.split(|byte| SEPARATORS.contains(byte)));
+    let is_hex = |part: &[u8]| part.len() <= 4 && part.iter().all(u8::is_ascii_hexdigit);
+    let is_id = |run: &[&[u8]]| {
+        let numbers = run.iter().filter(|part| !part.is_empty()).count();
+        is_hex(run[0]) && numbers >= if run.concat().iter().any(u8::is_ascii_digit) { 3 } else { 5 }
+    };
+    let runs = parts.chunk_by(|one, next| is_hex(one) && is_hex(next));
+    runs.flat_map(|run| std::iter::repeat_n(is_id(run), run.len())).collect()
+}
+
+/// Such as `OrderID` or `getS3Url` in code. Its capitals or digits would have it pass for a random token, but that has
+/// no known words. Only an operation may have others beside them.
+fn is_compound(part: &[u8], spelling: Spelling) -> bool {
+    if !matches!(spelling, Spelling::Code | Spelling::Column) || vocabulary::classify(part) != Class::Value {
+        return false;
+    }
+    let words = Vec::from_iter(part.split(u8::is_ascii_digit).flat_map(vocabulary::words));
+    let long = words.iter().filter(|word| word.len() > SHORT_WORD_BYTES);
+    let (known, others): (Vec<&[u8]>, Vec<&[u8]>) =
+        long.partition(|word| show(word, Place::Doubtful) == Shown::Plainly);
+    words.len() > 1
+        && part.iter().filter(|byte| byte.is_ascii_digit()).count() <= 2
+        && 2 * known.concat().len() >= part.len()
+        && (spelling == Spelling::Code || others.is_empty())
 }
 
 /// The last of the parts from here on, if it is a common word. With a name's beginning, it tells like names from others.
@@ -227,6 +258,8 @@ mod tests {
             tenant_acme_orders=tenant_{id}_orders amq.gen-JzTY20BRgKO-a_HjmUJj0wLg=amq.gen-{id} alice@example.com={id} \
             jobs.0a1b2c3d-face-4abc-beef-444455556666.done=jobs.{id}.done hunter2={id} canary7={id} t1 \
             alice_orders=#_orders NGUYEN.INVOICES=#.INVOICES GarciaOrders=# django_session kafka.lag stock \
+            sensors/a2:c1:da:a0:ee:e8/status=sensors/{id}/status sensors.ab-cd-de-ad-be-ef=sensors.{id} db.feed.add \
+            nodes/fe80::a2:c1/status=nodes/{id}/status \
             initech_orders=#_orders walrus_orders=#_orders walrus change_tag_def waybill_items vessels_history BlackList";
         let hosts = "api.stripe.com marrowgate=# marrowgate.prod.svc.cluster.local www.bbc.co.uk=www.#.co.uk \
             rates.shop.internal mail.initech.com=mail.#.com mail.walrus.com=mail.#.com rates.walrus.internal \
@@ -235,12 +268,17 @@ mod tests {
             alice.example.com.svc.cluster.local=#.example.com.svc.cluster.local \
             alice.example.com.shop.svc.cluster.local=#.example.com.shop.svc.cluster.local \
             alice.example.com.service.consul=#.example.com.service.consul";
-        let (code, schemas) = ("GetOrderV2 o_orderkey Order_8812=Order_{id}", "public walrus=# initech=#");
+        let (code, schemas) = (
+            "GetOrderV2 o_orderkey Order_8812=Order_{id} getUserByID getS3Url getI18nText verifyOAuth2Token Users:quote \
+            getOrder8812={id} hunter2={id} JzTYx2BRgKOa={id}",
+            "public walrus=# initech=#",
+        );
         let kinds = [
             (Spelling::Resource, resources),
             (Spelling::Host, hosts),
             (Spelling::Code, code),
             (Spelling::Schema, schemas),
+            (Spelling::Column, "OrderID shipped_at address1 initech_id=#_id ShipmentIkeaID2={id}"),
         ];
         let cases = kinds.into_iter().flat_map(|(spelling, cases)| cases.split(' ').map(move |case| (spelling, case)));
         let wrong = cases.filter_map(|(spelling, case)| {
