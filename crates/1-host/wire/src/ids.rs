@@ -3,8 +3,8 @@
 use percent_encoding::percent_decode;
 use reqpath_records::{SpanId, TraceContext, TraceId};
 
-use crate::RoutePattern;
 use crate::calls::Calls;
+use crate::routes::RouteTree;
 
 /// A header whose name ends so holds an id, whoever's prefix it has.
 const ID_SUFFIXES: [&str; 6] = ["request-id", "requestid", "correlation-id", "correlationid", "trace-id", "traceid"];
@@ -29,7 +29,7 @@ const HEADERS: [(&str, Holds); 14] = [
 #[derive(Clone, Debug, Default)]
 pub struct IdRules {
     /// Their named variables, in any path that begins so.
-    pub routes: Vec<RoutePattern>,
+    pub routes: RouteTree,
     /// Of the query.
     pub parameters: Vec<String>,
     pub headers: Vec<String>,
@@ -119,8 +119,9 @@ impl IdRules {
         let (path, query) = target.split_at(memchr::memchr(b'?', target).unwrap_or(target.len()));
         // In a URL the path begins at the third slash.
         let start = memchr::memchr_iter(b'/', path).nth(if path.starts_with(b"/") { 0 } else { 2 });
-        let values =
-            start.into_iter().flat_map(|start| self.routes.iter().flat_map(move |it| it.values(&path[start..])));
+        let values = start
+            .into_iter()
+            .flat_map(|start| self.routes.beginning(&path[start..]).flat_map(move |it| it.values(&path[start..])));
         values.for_each(|value| visit(&Vec::from_iter(percent_decode(value))));
         for (name, value) in form_urlencoded::parse(query.get(1..).unwrap_or_default()) {
             if self.parameters.iter().any(|wanted| *wanted == name) {

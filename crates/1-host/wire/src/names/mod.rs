@@ -117,7 +117,7 @@ impl Names {
 
     /// What has been learned of routes stays.
     pub fn set_rules(&mut self, patterns: Vec<RoutePattern>, words: WordRules) {
-        (self.routes.patterns, self.words.rules) = (patterns, words);
+        (self.routes.patterns, self.words.rules) = (patterns.into_iter().collect(), words);
         self.recent = Recent::default();
     }
 

@@ -8,6 +8,7 @@
 mod caller;
 pub(crate) mod dictionary;
 mod pattern;
+mod tree;
 mod trials;
 pub(crate) mod vocabulary;
 
@@ -17,6 +18,7 @@ use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::caller::Caller;
 pub use self::pattern::RoutePattern;
+pub use self::tree::RouteTree;
 pub(crate) use self::trials::Ticket;
 use self::trials::{Standing, Terms, Trials, Word};
 use self::vocabulary::{Class, Follows};
@@ -39,7 +41,7 @@ pub(crate) struct Visit<'a> {
 
 #[derive(Default)]
 pub(crate) struct Routes {
-    pub patterns: Vec<RoutePattern>,
+    pub patterns: RouteTree,
     pub trials: Trials,
     /// The last template hides a word where routes have their names, or one that behaves as a route's does.
     pub has_hidden_word: bool,
@@ -47,7 +49,7 @@ pub(crate) struct Routes {
 
 impl Routes {
     pub fn new(patterns: &[RoutePattern]) -> Self {
-        Routes { patterns: patterns.to_vec(), ..Routes::default() }
+        Routes { patterns: patterns.iter().cloned().collect(), ..Routes::default() }
     }
 
     /// `path` begins with a slash. The ticket is for [`Trials::conclude`].
@@ -59,7 +61,7 @@ impl Routes {
         template: &mut String,
     ) -> Option<Ticket> {
         self.has_hidden_word = false;
-        if !visit.cut && self.patterns.iter().any(|pattern| pattern.write_if_fits(path, template)) {
+        if !visit.cut && self.patterns.beginning(path).any(|pattern| pattern.write_if_fits(path, template)) {
             return None;
         }
         // A caller and its callee agree on a port more often than on an address. The number of segments keeps
@@ -85,7 +87,7 @@ impl Routes {
                 }
                 (Class::Common, _) => (!self.trials.is_crowded(place), !self.trials.is_crowded(place)),
                 (Class::Unknown, _) => {
-                    let is_ruled_out = self.patterns.iter().any(|pattern| pattern.has_variable_at(depth, path));
+                    let is_ruled_out = self.patterns.has_variable_at(depth, path);
                     let terms = Terms::after(if is_ruled_out { Follows::Owner } else { follows });
                     let next = segments.peek().map(|(_, next)| *next);
                     let value = next

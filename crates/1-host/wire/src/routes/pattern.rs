@@ -5,7 +5,7 @@ use std::str::FromStr;
 use super::{REST, VARIABLE};
 
 #[derive(Clone, Debug)]
-enum Part {
+pub(super) enum Part {
     Literal(String),
     /// Such as `{name}`, `@{name}` or `{name}.json`.
     Variable {
@@ -19,7 +19,7 @@ enum Part {
 }
 
 #[derive(Clone, Debug)]
-pub struct RoutePattern(Vec<Part>);
+pub struct RoutePattern(pub(super) Vec<Part>);
 
 impl FromStr for RoutePattern {
     type Err = String;
@@ -83,7 +83,16 @@ impl Part {
         })
     }
 
-    fn fits(&self, segment: &[u8]) -> bool {
+    pub(super) fn fits_the_same(&self, other: &Part) -> bool {
+        match (self, other) {
+            (Part::Variable { before, after, .. }, Part::Variable { before: other_before, after: other_after, .. }) => {
+                (before, after) == (other_before, other_after)
+            }
+            _ => matches!((self, other), (Part::Rest, Part::Rest)),
+        }
+    }
+
+    pub(super) fn fits(&self, segment: &[u8]) -> bool {
         match self {
             Part::Literal(text) => text.as_bytes() == segment,
             Part::Variable { before, after, .. } => {
@@ -117,11 +126,9 @@ impl RoutePattern {
         true
     }
 
-    /// What stands for its named variables, if the path begins as it does.
+    /// What stands for its named variables, in a path that begins as it does.
     pub(crate) fn values<'a>(&'a self, path: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-        let pairs = self.0.iter().zip(path[1..].split(|byte| *byte == b'/'));
-        let fits = pairs.clone().filter(|(part, segment)| part.fits(segment)).count() == self.0.len();
-        pairs.take(if fits { usize::MAX } else { 0 }).filter_map(|(part, segment)| match part {
+        self.0.iter().zip(path[1..].split(|byte| *byte == b'/')).filter_map(|(part, segment)| match part {
             Part::Variable { before, after, is_named: true, .. } => {
                 segment.get(before.len()..segment.len() - after.len())
             }
@@ -131,11 +138,5 @@ impl RoutePattern {
 
     pub fn has_named_variable(&self) -> bool {
         self.0.iter().any(|part| matches!(part, Part::Variable { is_named: true, .. }))
-    }
-
-    /// Whether it says that this segment is a value, however the path goes on.
-    pub(super) fn has_variable_at(&self, depth: usize, path: &[u8]) -> bool {
-        let mut leading = self.0.iter().zip(path[1..].split(|byte| *byte == b'/')).take(depth + 1);
-        matches!(self.0.get(depth), Some(Part::Variable { .. })) && leading.all(|(part, segment)| part.fits(segment))
     }
 }
