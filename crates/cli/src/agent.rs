@@ -19,6 +19,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use reqpath_agent::{Boot, HostClock, HttpTransport, Shipper, ShipperConfig, Tally, UNWRITTEN_BYTES_MAX, Urls};
+#[cfg(target_os = "linux")]
+use reqpath_capture::live::SteadyClock;
 use reqpath_capture::{HashedWord, Labels, Options, Report, Rules, Totals, file};
 use reqpath_kubernetes::{Api, OwnNode};
 use reqpath_platform::LocalDisk;
@@ -138,7 +140,7 @@ fn capture_live(args: &Args, mut options: Options) -> Result<()> {
     let (sender, mut rules) = watch::channel(options.rules.clone());
     let state = Arc::<Mutex<CaptureState>>::default();
     if let Some(nodes) = args.to.clone() {
-        let (cluster_rules, first) = ClusterRules::open(options.rules.clone(), &args.spool_folder(options.host));
+        let (cluster_rules, first) = ClusterRules::open(options.rules.clone(), &args.spool_folder(options.host))?;
         sender.send_replace(first);
         let (http, rules, capture) = (args.credentials.client_for(&nodes)?, sender.clone(), state.clone());
         // The list of hashed words ends when its last sender goes, and this thread never ends.
@@ -157,12 +159,30 @@ fn capture_live(args: &Args, mut options: Options) -> Result<()> {
             state.lock().probes = None;
         } else {
             eprintln!("reqpath: the rules turn the capture off");
-            runtime()?.block_on(either(signals::terminated(), switched));
+            runtime()?.block_on(async {
+                tokio::select! {
+                    () = either(signals::terminated(), switched) => Ok(()),
+                    Err(cause) = ship_backlog(args, options.host) => Err(cause),
+                }
+            })?;
         }
         if signals::is_terminated() {
             return Ok(());
         }
     }
+}
+
+/// What the spool holds is still owed to the cluster while nothing is captured.
+#[cfg(target_os = "linux")]
+async fn ship_backlog(args: &Args, host: Name) -> Result<()> {
+    let Some(urls) = args.to.clone() else { return Ok(()) };
+    start_shipper(args, host, urls, Some(live_clocks(SteadyClock::start()))).await?.finish().await;
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+async fn ship_backlog(_: &Args, _: Name) -> Result<()> {
+    Ok(())
 }
 
 /// The spool is free again when it returns, since the shipper's tasks end with their runtime.
@@ -279,7 +299,7 @@ fn live_source(
     mut rules: watch::Receiver<Rules>,
     state: Arc<Mutex<CaptureState>>,
 ) -> Result<(Source, Clocks)> {
-    use reqpath_capture::live::{Capture, SteadyClock, Tap};
+    use reqpath_capture::live::{Capture, Tap};
     // Under a flood, reports of tens of megabytes come and go many times a second. Kept for the usual second, their
     // memory would take the agent past its limit.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
@@ -307,8 +327,13 @@ fn live_source(
         let is_sink_ready = || flags.awaits_report.load(Ordering::Relaxed);
         capture.run([&flags.stop, &flags.may_be_a_copy], tell, is_sink_ready, new_rules, sink)
     });
+    Ok((source, live_clocks(clock)))
+}
+
+#[cfg(target_os = "linux")]
+fn live_clocks(clock: SteadyClock) -> Clocks {
     let id = SteadyClock::boot_id().unwrap_or_else(|| Boot::unique().id);
-    Ok((source, (Arc::new(move || clock.now_ns()), Boot { id, uptime_ns: Arc::new(SteadyClock::uptime_ns) })))
+    (Arc::new(move || clock.now_ns()), Boot { id, uptime_ns: Arc::new(SteadyClock::uptime_ns) })
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -126,6 +126,11 @@ impl OwnNode {
         tokio::join!(node.follow(&api), pods.follow(&api)).0
     }
 
+    /// Whether the API server has answered yet.
+    pub fn knows_zone(&self) -> bool {
+        self.zone.borrow().is_some()
+    }
+
     pub fn zone(&self) -> Option<String> {
         self.zone.borrow().as_ref()?.values().next()?.clone()
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Labels, RuleSet, RuleSetId};
+use crate::{Labels, RuleSet, RuleSetId, RuleSets};
 
 pub const CHECK_IN_PATH: &str = "/api/agent";
 /// New rules arrive within 10 s even if the first node that is asked does not answer.
@@ -27,6 +27,8 @@ pub struct CheckIn {
     pub received: Vec<RuleSetId>,
     pub applied: Vec<RuleSetId>,
     pub refusal: Option<String>,
+    /// With this, the answer leaves out the texts that the agent has received, and any beyond so many bytes.
+    pub text_bytes_max: Option<usize>,
     /// The host's own file lets the cluster only turn things off.
     pub is_restricted: bool,
     pub cpu_percent: f32,
@@ -40,4 +42,28 @@ pub struct CheckIn {
 pub struct Answer {
     /// All that apply to the host, the most specific first. `None` if the agent has received just those.
     pub rules: Option<Vec<RuleSet>>,
+    /// Those among them whose text is left out.
+    pub withheld: Vec<RuleSetId>,
+}
+
+impl Answer {
+    /// The shortest texts go first, so that a switch never waits behind a fleet's routes.
+    pub(crate) fn of(sets: &RuleSets, check_in: &CheckIn) -> Answer {
+        let mut by_length = Vec::from_iter(sets.for_host(check_in));
+        by_length.sort_by_key(|set| set.text.len());
+        let mut bytes = 0;
+        let is_withheld = |set: &&RuleSet| {
+            check_in.text_bytes_max.is_some_and(|bytes_max| {
+                let is_received = check_in.received.contains(&set.id);
+                bytes += if is_received { 0 } else { set.text.len() };
+                is_received || bytes > bytes_max
+            })
+        };
+        let withheld = Vec::from_iter(by_length.into_iter().filter(is_withheld).map(|set| set.id));
+        let sent = |set: &RuleSet| {
+            let text = if withheld.contains(&set.id) { String::new() } else { set.text.clone() };
+            RuleSet { id: set.id, labels: set.labels.clone(), text }
+        };
+        Answer { rules: Some(sets.for_host(check_in).map(sent).collect()), withheld }
+    }
 }

@@ -71,7 +71,7 @@ fn bytes_of(
 impl Inventory {
     pub fn answer(&mut self, check_in: CheckIn, sets: &RuleSets) -> Answer {
         let has_them = sets.for_host(&check_in).map(|set| &set.id).eq(&check_in.received);
-        let rules = (!has_them).then(|| sets.for_host(&check_in).cloned().collect());
+        let answer = if has_them { Answer::default() } else { Answer::of(sets, &check_in) };
         if self.swept.is_none_or(|swept| swept.elapsed() > KEPT_FOR) {
             self.by_host.retain(|_, (heard, _)| heard.elapsed() < KEPT_FOR);
             self.bytes = self.by_host.values().map(|(_, check_in)| bytes_of(check_in)).sum();
@@ -82,7 +82,7 @@ impl Inventory {
             self.bytes += bytes_of(&check_in);
             self.by_host.insert(check_in.host.clone(), (Instant::now(), check_in));
         }
-        Answer { rules }
+        answer
     }
 
     pub fn agents(&self, sets: &RuleSets) -> Vec<Agent> {
