@@ -1,5 +1,6 @@
 //! The routes of an OpenAPI or Swagger file.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::Path;
@@ -50,16 +51,23 @@ pub fn routes(paths: &[impl AsRef<Path>]) -> Result<Vec<String>> {
         files::open(path)?.read_to_string(&mut text).with_context(|| path.display().to_string())?;
         routes.extend(routes_in(&text).with_context(|| path.display().to_string())?);
     }
-    let order = |route: &String| {
-        Vec::from_iter(route.split('/').map(|part| (part.contains('{'), part.starts_with('{'), part.to_owned())))
-    };
-    routes.sort_by_cached_key(order);
+    routes.sort_by_cached_key(|route| (Vec::from_iter(route.split('/').map(precedence)), route.clone()));
     routes.dedup();
     Ok(routes)
 }
 
+/// Of a segment. A variable with more text around it fits fewer paths, and its name does not matter.
+fn precedence(part: &str) -> (bool, Reverse<usize>, String) {
+    match part.split_once('{').zip(part.rsplit_once('}')) {
+        Some(((before, _), (_, after))) => (true, Reverse(before.len() + after.len()), format!("{before}{{}}{after}")),
+        None => (false, Reverse(0), part.into()),
+    }
+}
+
 fn routes_in(text: &str) -> Result<Vec<String>> {
-    let Description { base_path, servers, paths } = serde_norway::from_str(text)?;
+    // YAML takes most JSON, but no escaped pair of surrogates.
+    let json = serde_json::from_str(text.trim_start_matches('\u{feff}'));
+    let Description { base_path, servers, paths } = json.or_else(|_| serde_norway::from_str(text))?;
     let mut routes = Vec::new();
     for (path, item) in paths.iter().filter(|(path, _)| path.starts_with('/')) {
         let own: Option<Vec<Server>> = item.get("servers").map(Vec::deserialize).transpose().context(path.clone())?;
@@ -80,6 +88,13 @@ mod tests {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, text)?;
         routes(&[file.path()])
+    }
+
+    #[test]
+    fn a_narrower_route_comes_first_whatever_its_variables_are_called() {
+        let routes = ["/a/{z}:cancel", "/a/{z}.json", "/a/{id}", "/a/{z}/new", "/a/{id}/{part}"];
+        let paths = routes.map(|route| format!(r#""{route}": {{"summary": "\ud83d\ude00"}}"#)).join(", ");
+        assert_eq!(routes_of(&format!(r#"{{"paths": {{{paths}}}}}"#)).unwrap(), routes);
     }
 
     #[test]

@@ -8,6 +8,8 @@ use utoipa::ToSchema;
 
 use crate::{Agent, RulesState};
 
+/// Several check-ins, each of which may try a few nodes.
+const MISSED_AFTER_MS: u64 = 30_000;
 const ROUTES_MAX: usize = 50;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -43,9 +45,11 @@ pub struct UnnamedRoute {
 }
 
 impl Agents {
-    /// An agent that has changed nodes is in several inventories, and its newest check-in counts.
+    /// An agent that has changed nodes is in several inventories, and its newest check-in counts. That gives way to
+    /// shipments that go on long after it, since the host then runs an agent that does not check in.
     pub fn of(mut agents: Vec<Agent>, is_wanted: impl Fn(&Agent) -> bool, listed_max: usize) -> Self {
-        let age = |agent: &Agent| (agent.rules_state == RulesState::Unknown, agent.silent_ms);
+        let age =
+            |agent: &Agent| agent.silent_ms + u64::from(agent.rules_state == RulesState::Unknown) * MISSED_AFTER_MS;
         agents.sort_unstable_by(|one, other| (&one.host, age(one)).cmp(&(&other.host, age(other))));
         agents.dedup_by(|later, first| later.host == first.host);
         agents.retain(is_wanted);
@@ -99,6 +103,16 @@ fn unnamed_routes(agents: &[Agent]) -> Vec<UnnamedRoute> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_host_that_ships_and_no_longer_checks_in_is_unknown() {
+        let state = |shipped_ms| {
+            let checked_in = Agent { rules_state: RulesState::Current, silent_ms: 45_000, ..Agent::default() };
+            Agents::of(vec![checked_in, Agent { silent_ms: shipped_ms, ..Agent::default() }], |_| true, 1).agents[0]
+                .rules_state
+        };
+        assert_eq!([state(200), state(43_000)], [RulesState::Unknown, RulesState::Current]);
+    }
 
     #[test]
     fn each_agent_counts_once_by_its_newest_check_in_whether_or_not_it_is_listed() {
