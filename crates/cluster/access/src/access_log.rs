@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::IpAddr;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -79,13 +79,23 @@ fn append_to(path: &Path) -> io::Result<File> {
     File::options().append(true).create(true).mode(0o600).open(path)
 }
 
+/// A full disk or a crash can have torn the last line. The next must not be joined to it.
+fn append(path: &Path, lines: &str) -> io::Result<()> {
+    let (mut file, mut last) = (append_to(path)?, [b'\n']);
+    if let Some(place) = file.metadata()?.len().checked_sub(1) {
+        // A rotation may have come in between.
+        drop(File::open(path).and_then(|file| file.read_exact_at(&mut last, place)));
+    }
+    file.write_all([if last == [b'\n'] { "" } else { "\n" }, lines].concat().as_bytes())
+}
+
 /// It opens the file for each write, so that it can be rotated by a rename.
 fn keep_writing(path: &Path, mut entries: Receiver<Entry>) {
     let (mut batch, mut was_written) = (Vec::new(), true);
     while entries.blocking_recv_many(&mut batch, WAITING_MAX) > 0 {
         let line = |entry| serde_json::to_string(&entry).expect("it is plain data") + "\n";
         let lines = String::from_iter(batch.drain(..).map(line));
-        let written = append_to(path).and_then(|mut file| file.write_all(lines.as_bytes()));
+        let written = append(path, &lines);
         if let (true, Err(cause)) = (std::mem::replace(&mut was_written, written.is_ok()), written) {
             tracing::error!("requests are missing from {} until it can be written again: {cause}", path.display());
         }
@@ -95,6 +105,13 @@ fn keep_writing(path: &Path, mut entries: Receiver<Entry>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_line_is_joined_to_a_torn_one() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        ["{}\n{\"ti", "{}\n", "{}\n"].into_iter().for_each(|lines| append(file.path(), lines).unwrap());
+        assert_eq!(std::fs::read_to_string(file).unwrap(), "{}\n{\"ti\n{}\n{}\n");
+    }
 
     #[test]
     fn readers_that_fill_the_log_leave_room_for_an_operator() {
