@@ -366,3 +366,11 @@ fn the_push_that_answers_an_unsubscribe_shifts_no_later_reply() {
     let found = recording.ask(redis(&["INCR", "a"])).answer("-ERR no\r\n").read();
     assert_eq!(found.calls(), ["UNSUBSCRIBE 0 ok", "INCR 0 failed"]);
 }
+
+#[test]
+fn a_refused_login_to_postgres_ends_with_its_error() {
+    let mut recording = Recording::connected();
+    recording.ask(b"\0\0\0\x0f\0\x03\0\0user\0a\0").answer(postgres(b'E', b"SSCHWERWIEGEND\0VFATAL\0C28P01\0\0"));
+    let found = recording.wait_ms(500).ask(postgres(b'X', b"")).read();
+    assert_eq!((found.calls(), found.durations_ms(Kind::Client)), (vec!["login 0 failed".to_owned()], vec![1]));
+}

@@ -126,6 +126,11 @@ fn fail(call: &mut Call, fields: &[u8]) {
     call.statement.take_if(|_| code.starts_with(b"42"));
 }
 
+/// The server closes after such an error, with no ReadyForQuery. `V` is the severity that is never translated.
+fn is_fatal(fields: &[u8]) -> bool {
+    fields.split(|byte| *byte == 0).any(|field| matches!(field, b"VFATAL" | b"VPANIC" | b"SFATAL" | b"SPANIC"))
+}
+
 impl Postgres {
     fn opening(&mut self, head: &Head, calls: &mut Calls) -> Step {
         let Some(header) = head.bytes.get(..8) else { return Step::NeedMore };
@@ -196,7 +201,7 @@ impl Postgres {
             self.unanswered = self.unanswered.saturating_sub(1);
             self.ends_call = self.gathering && self.flushed && self.unanswered == 0;
         }
-        self.ends_call |= kind == b'Z';
+        self.ends_call |= kind == b'Z' || kind == b'E' && is_fatal(body);
         match kind {
             b'E' => fail(call, body),
             _ if self.ends_call => call.succeed(),
