@@ -112,6 +112,24 @@ fn a_cancelled_query_of_tds_has_failed_only_if_its_reply_had_not_begun() {
 }
 
 #[test]
+fn a_reply_of_tds_that_is_broken_off_by_a_cancellation_is_no_error() {
+    let (query, attention, acknowledged) = (batch("SELECT * FROM orders"), tds(6, &[]), tds(4, &[&done(0x20)]));
+    let (mut recording, rows) = (Recording::midway(), tds_part(4, false, &[7; 60]));
+    recording.ask(&query).answer(&rows).ask(&attention).answer(tds(4, &[&done(2)])).answer(&acknowledged);
+    recording.ask(&query).answer(&rows).ask(&attention).answer(tds(4, &[&error(8134, 16), &done(2)]));
+    assert_eq!(recording.answer(&acknowledged).read().calls(), ["SELECT orders 0 ended", "SELECT orders 8134 failed"]);
+}
+
+#[test]
+fn tds_is_read_from_a_login_with_no_prelogin() {
+    let (login, ok) = (tds(16, &[b"\x5e\0\0\0\x01\0\0\x71", &[0; 86]]), tds(4, &[&done(0)[..9]]));
+    let query = tds(1, &[&wide("SELECT a FROM orders")]);
+    let messages: [(usize, &[u8]); _] =
+        [(CLIENT, &login), (SERVER, &ok), (CLIENT, &query), (SERVER, &tds(4, &[&done(2)[..9]]))];
+    assert_eq!(played(&messages).calls(), ["login 0 ok", "SELECT orders 0 failed"]);
+}
+
+#[test]
 fn the_sessions_of_mars_overlap() {
     let session = |flags, id, packet: &[u8]| {
         [&[0x53, flags, id, 0][..], &(16 + packet.len() as u32).to_le_bytes(), &[0; 8], packet].concat()

@@ -21,8 +21,9 @@ const REPLY: u8 = 4;
 const ATTENTION: u8 = 6;
 const PRELOGIN: u8 = 18;
 /// By password, by a token of Entra's, and by Kerberos.
-const LOGINS: [u8; 3] = [16, 8, 17];
+const LOGINS: [u8; 3] = [LOGIN, 8, 17];
 
+const LOGIN: u8 = 16;
 const SESSION_MARK: u8 = 0x53;
 const SESSION_HEADER_BYTES: u64 = 16;
 const SESSION_DATA: u64 = 8;
@@ -94,8 +95,8 @@ struct Pending {
     /// That, and then the end of its reply so far.
     kept: Vec<u8>,
     prepares: Option<Statement>,
-    /// Its client has cancelled it before any reply.
-    is_given_up: bool,
+    /// How far it had come when its client cancelled it.
+    cancelled_at: Option<Stage>,
     /// A part of its reply was not in view.
     has_gap: bool,
 }
@@ -132,8 +133,8 @@ impl Tds {
             }
             (Role::Server, _) if self.is_opening => self.encrypts_login_only |= reply::encrypts_login_only(payload),
             (Role::Client, ATTENTION) => {
-                let is_unanswered = calls.index_of(packet.tag()).is_some_and(|it| calls.open[it].stage == Stage::Asked);
-                self.pending.get_mut(&packet.tag()).into_iter().for_each(|it| it.is_given_up = is_unanswered);
+                let stage = calls.index_of(packet.tag()).map(|index| calls.open[index].stage);
+                self.pending.get_mut(&packet.tag()).into_iter().for_each(|it| it.cancelled_at = stage);
             }
             (Role::Client, _) => self.request(&packet, payload, is_cut, head, calls),
             (Role::Server, _) => self.reply(&packet, payload, is_cut, calls),
@@ -178,6 +179,7 @@ impl Tds {
             };
             self.begin(name, tag, head, calls);
             self.is_opening = false;
+            self.is_old |= packet.kind == LOGIN && matches!(payload.get(7), Some(0x70 | 0x71));
             self.is_old = if has_statement && is_surely_first && !is_cut { !has_headers } else { self.is_old };
         }
         let (Some(pending), Some(index)) = (self.pending.get_mut(&tag), calls.index_of(tag)) else { return };
@@ -219,11 +221,15 @@ impl Tds {
         if !packet.is_last {
             return;
         }
-        match reply::final_status(&pending.kept, self.is_old) {
-            status if status & reply::CANCELLED != 0 && pending.is_given_up => call.fail(0, Outcome::GaveUp),
+        let status = reply::final_status(&pending.kept, self.is_old);
+        // A reply that is broken off may end as failed, with its acknowledgement in a message of its own.
+        let is_broken_off = status & reply::FAILED != 0 && call.error.is_none();
+        let is_cancelled = status & reply::CANCELLED != 0 || is_broken_off && pending.cancelled_at.is_some();
+        match () {
+            _ if is_cancelled && pending.cancelled_at == Some(Stage::Asked) => call.fail(0, Outcome::GaveUp),
             // Drivers also cancel the rows that their program has not asked for.
-            status if status & reply::CANCELLED != 0 => {}
-            status if status & reply::FAILED != 0 && call.error.is_none() => call.fail(0, Outcome::Error),
+            _ if is_cancelled => {}
+            _ if is_broken_off => call.fail(0, Outcome::Error),
             _ if pending.has_gap => {}
             _ => call.succeed(),
         }
@@ -245,6 +251,10 @@ impl Recognise for Tds {
         let read = |packet: Packet| match packet.kind {
             // Its first option is the version, of six bytes.
             PRELOGIN => require(matches!(Cursor::new(&bytes[packet.offset..]).take(5)?, [0, 0, _, 0, 6])),
+            // jTDS opens so. Its length, and then a version from 7.0 to 7.4 (MS-TDS, 2.2.6.4).
+            LOGIN => {
+                require(matches!(Cursor::new(&bytes[packet.offset..]).take(8)?, [_, _, 0, 0, _, _, _, 0x70..=0x74]))
+            }
             BATCH | RPC | TRANSACTION => headers_bytes(&bytes[packet.offset..]).map(drop),
             _ => Err(Step::Invalid),
         };
