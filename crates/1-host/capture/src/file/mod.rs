@@ -16,8 +16,8 @@ use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
-use reqpath_records::Kind;
 use reqpath_records::files::FileError;
+use reqpath_records::{Exchange, Kind};
 use reqpath_wire::Names;
 
 use self::addresses::Addresses;
@@ -50,7 +50,8 @@ pub fn read(
         for span in &report.batch.spans {
             first_id = (first_id.rotate_left(5) ^ span.start_ns as u64 ^ u64::from(span.seq))
                 .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            addresses.note(span.local, span.kind == Kind::Server);
+            // A consumer serves its messages on a connection that it has opened.
+            addresses.note(span.local, span.kind == Kind::Server && span.exchange() != Exchange::Process);
         }
         Ok(())
     })?;

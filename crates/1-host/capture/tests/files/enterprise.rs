@@ -362,6 +362,15 @@ fn a_message_of_mqtt_has_one_key_under_any_version_or_alias_also_on_an_old_conne
 }
 
 #[test]
+fn a_subscriber_does_not_listen_though_it_serves_messages() {
+    let mut recording = Recording::midway();
+    for id in 1..4 {
+        recording.answer(mqtt(0x32, &[JOBS, &[0, id], b"job"])).ask([0x40, 2, 0, id]);
+    }
+    assert_eq!(recording.read().calls(), ["process jobs/new 0 ok"; 3]);
+}
+
+#[test]
 fn a_lost_acknowledgement_of_mqtt_is_no_success() {
     let (send, mut recording) = (|id| mqtt(0x32, &[JOBS, &[0, id], b"job"]), Recording::midway());
     recording.ask(send(1)).answer(b"\x40\x02\0\x01").ask(send(2)).answer(b"\x40\x02\0\x02").lose_last();
