@@ -371,6 +371,17 @@ fn a_subscriber_does_not_listen_though_it_serves_messages() {
 }
 
 #[test]
+fn an_old_publisher_of_mqtt_is_read_and_keyed_as_a_new_one_is() {
+    for topic in ["jobs/new", "hall 2/door", "küche/tür"] {
+        let send = |id| mqtt(0x30, &[&[0, topic.len() as u8], topic.as_bytes(), &[0, 0, 0, id], b"some payload"]);
+        let [mut old, mut new] = [Recording::midway(), Recording::connected()];
+        new.ask(mqtt(0x10, &[b"\0\x04MQTT\x04\x02\0\x3c\0\x01a"])).answer(b"\x20\x02\0\0");
+        let [old, new] = [&mut old, &mut new].map(|it| keys(&it.ask(send(7)).ask(send(8)).read(), Exchange::Send));
+        assert!(old == new && old.len() == 2 && old[0] != old[1], "{topic}: {old:?}, {new:?}");
+    }
+}
+
+#[test]
 fn a_lost_acknowledgement_of_mqtt_is_no_success() {
     let (send, mut recording) = (|id| mqtt(0x32, &[JOBS, &[0, id], b"job"]), Recording::midway());
     recording.ask(send(1)).answer(b"\x40\x02\0\x01").ask(send(2)).answer(b"\x40\x02\0\x02").lose_last();

@@ -50,6 +50,18 @@ fn fail(call: &mut Call, code: u8) {
     call.fail(code.into(), outcome);
 }
 
+/// An end that does not know the version takes such bytes for properties. So that it agrees on the message's key with
+/// one that does, neither keys them.
+fn without_seeming_properties(mut payload: &[u8]) -> &[u8] {
+    loop {
+        let mut behind = Cursor::new(payload);
+        if packet::topic_alias(&mut behind).is_err() {
+            return payload;
+        }
+        payload = behind.rest;
+    }
+}
+
 impl Mqtt {
     fn packet(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
         let header = Header::read(role, head.bytes)?;
@@ -109,8 +121,9 @@ impl Mqtt {
         call.tag = tag(id, role);
         call.add_bytes(Role::Client, header.length);
         if let Some(payload) = payload.filter(|_| !topic.is_empty()) {
-            let bytes = header.length - header.offset as u64 - fields.offset();
-            calls.read_message(calls.open.len() - 1, xxh3_64(topic), payload, bytes);
+            let keyed = without_seeming_properties(payload);
+            let bytes = header.length - header.offset as u64 - fields.offset() - (payload.len() - keyed.len()) as u64;
+            calls.read_message(calls.open.len() - 1, xxh3_64(topic), keyed, bytes);
         }
         Ok(())
     }

@@ -106,6 +106,6 @@ pub(super) fn is_chain(role: Role, bytes: &[u8], wire_bytes: usize) -> bool {
 /// One of at least three characters, which other traffic would not have behind its length.
 pub(super) fn has_plain_topic(header: &Header, packet: &[u8]) -> bool {
     let mut cursor = Cursor::new(&packet[header.offset..packet.len().min(header.length as usize)]);
-    let is_plain = |byte: &u8| byte.is_ascii_graphic() && !b"#+".contains(byte);
-    cursor.counted(2).is_ok_and(|topic| (3..256).contains(&topic.len()) && topic.iter().all(is_plain))
+    let is_plain = |topic: &str| !topic.contains(|it: char| it.is_control() || "#+".contains(it));
+    cursor.counted(2).is_ok_and(|topic| (3..256).contains(&topic.len()) && str::from_utf8(topic).is_ok_and(is_plain))
 }
