@@ -45,7 +45,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, anyhow};
 use nix::sched::{CloneFlags, setns};
-use reqpath_records::{CaptureGap, Loss, MILLISECOND_NS, Name, SECOND_NS};
+use reqpath_records::{Blindness, CaptureGap, Loss, MILLISECOND_NS, Name, SECOND_NS};
 use reqpath_wire::{Names, WATERMARK_LAG_NS};
 
 use self::census::Census;
@@ -60,6 +60,7 @@ use self::probing::Probing;
 use self::ring::{BLOCK_TIMEOUT_MS, Ring};
 use self::solicitations::Solicitations;
 use self::strain::StrainMeter;
+use crate::blind_spots::EVEN;
 use crate::packet::Packet;
 use crate::tracker::Tracker;
 use crate::{BATCH_NS, Options, Report};
@@ -159,6 +160,10 @@ impl Capture {
         let mut tracker = Tracker::new(options, owners, Names::new(&options.rules.routes()), rand::random());
         // Earlier calls are captured too, but their sockets may be gone before anyone has asked whose they were.
         tracker.cutter.begin(clock.now_ns());
+        if matches!(sockets, Sockets::Probed(_)) {
+            // Until the probes had loaded, packets were taken and Unix sockets were not.
+            tracker.blind_spots.add(Blindness::UnixPeer, None, [now_ns, clock.now_ns()], EVEN);
+        }
         Ok(Capture {
             ring,
             interfaces,
