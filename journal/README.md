@@ -154,6 +154,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Outages that no clock measured](unmeasured-outages.md)
 - [Zones and copy sets](zones.md)
 - [Two sites, a witness, and long ways that lose packets](two-sites.md)
+- [Who decides that a blob has enough copies](who-decides-what-is-durable.md)
 - [Staying inside a limit of memory](memory-limit.md)
 - [A backlog that does not fit in memory](split-periods.md)
 - [Founding by an order, and trusting a disk](founding.md)

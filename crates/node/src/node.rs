@@ -115,7 +115,7 @@ impl Node {
     /// Says why the node cannot serve.
     pub fn readiness(&self) -> Result<(), String> {
         self.catalog.readiness()?;
-        self.catalog.staleness().map_or(Ok(()), Err)?;
+        self.catalog.exclusion().map_or(Ok(()), Err)?;
         if self.blobs.is_full() {
             return Err(
                 "the nodes' disks are full: add room, or lower the budget with `reqpath cluster retention`".into()
@@ -123,11 +123,6 @@ impl Node {
         }
         if let Some(fault) = self.blobs.put_fault() {
             return Err(format!("this node can store nothing: {fault}"));
-        }
-        let id = self.catalog.id();
-        let missed = self.catalog.read(|state| state.roster.parted_from(id, state.now()));
-        if let Some(node) = missed.first() {
-            return Err(format!("it cannot reach node {node}, so its answers would be partial"));
         }
         if self.pipeline.has_joined() { Ok(()) } else { Err("the node is asking for work".into()) }
     }

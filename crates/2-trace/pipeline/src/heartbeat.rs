@@ -78,6 +78,7 @@ pub(crate) async fn run(context: Arc<Context>, current: CurrentLease, address: S
             applied_index: applied.index,
             applied_ns: applied.time_ns,
             cannot_reach,
+            refuses_copies: context.blobs.refuses_copies(),
             work: lease.map(|lease| standing(&lease, load.measure(&context, &lease.main))),
         };
         let outcome = context.catalog.propose(Command::Heartbeat(heartbeat)).await;

@@ -26,6 +26,8 @@ impl Receiver {
             return Ok(());
         } else if !self.catalog.has_fifth_level() {
             return Err("OTLP is received once the upgrade is finished: run `reqpath cluster finish-upgrade`".into());
+        } else if let Some(cause) = self.catalog.staleness() {
+            return Err(format!("this node cannot commit: {cause}"));
         } else if self.catalog.read(|state| state.parcels.all().len()) >= PARCELS_MAX {
             return Err("the spans that came earlier are still being merged".into());
         }

@@ -17,7 +17,6 @@ use crate::local_store::Claim;
 use crate::node::Node;
 use crate::protocol::Server;
 use crate::put::Until;
-use crate::table::Fate;
 use crate::{BlobCommand, BlobId, NewBlob, Part, Registry, S3Config, Series, upkeep};
 
 pub const BLOB_BYTES_MAX: u64 = 1 << 30;
@@ -113,7 +112,7 @@ impl Blobs {
     }
 
     /// Writes the parts as one blob to three nodes, and returns once two have synced it (one, in a cluster of one),
-    /// in different zones if there are any. The catalog must then admit it within two minutes.
+    /// in different zones unless the catalog has all others out. The catalog must then admit it within two minutes.
     pub async fn put(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
         self.node.put(self.class, Claim::Usual, Until::Quorum, parts).await
     }
@@ -153,6 +152,11 @@ impl Blobs {
         self.node.found_full.lock().is_some_and(|found| found.elapsed() < FULL_FOR)
     }
 
+    /// Whether this node's own disk has just been too full for a copy, or has failed to store one.
+    pub fn refuses_copies(&self) -> bool {
+        self.node.local_store.refused_at.lock().is_some_and(|refused| refused.elapsed() < FULL_FOR)
+    }
+
     /// Why some of this node's puts, or its reads from the S3-compatible store, have failed for some seconds, or find no room.
     pub fn store_fault(&self) -> Option<String> {
         let of_reads = || self.node.store_reads.cause().map(|cause| format!("the S3 store fails reads: {cause}"));
@@ -177,10 +181,7 @@ impl Blobs {
 
     /// The nodes with a sound copy, by this node's table, whether or not they are up.
     pub fn holders(&self, id: BlobId) -> Vec<NodeId> {
-        self.node.table(|table| match table.fate(id) {
-            Fate::Live(entry) => entry.holders.clone(),
-            Fate::Pending | Fate::Gone => Vec::new(),
-        })
+        self.node.table(|table| table.holders(id))
     }
 
     pub async fn space(&self) -> io::Result<DiskSpace> {

@@ -9,6 +9,7 @@ use reqpath_platform::NodeId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::placement::count_zones;
 use crate::table::COPIES;
 use crate::{BUCKET, BlobId, Peer};
 
@@ -232,8 +233,20 @@ impl Copies {
         if self.holders == [BUCKET] {
             return COPIES;
         }
-        let peer = |id: &NodeId| peers.binary_search_by_key(id, |peer| peer.id).ok().map(|place| &peers[place]);
-        self.holders.iter().filter_map(peer).filter(|peer| counts(peer)).count()
+        self.holders_among(peers).filter(|peer| counts(peer)).count()
+    }
+
+    /// The zones that those holders are in.
+    pub fn count_zones(&self, peers: &[Peer], counts: impl Fn(&Peer) -> bool) -> usize {
+        if self.holders == [BUCKET] {
+            COPIES
+        } else {
+            count_zones(self.holders_among(peers).filter(|peer| counts(peer)))
+        }
+    }
+
+    fn holders_among<'a>(&self, peers: &'a [Peer]) -> impl Iterator<Item = &'a Peer> {
+        self.holders.iter().filter_map(|id| Some(&peers[peers.binary_search_by_key(id, |peer| peer.id).ok()?]))
     }
 
     pub fn has_copy_on(&self, node: NodeId) -> bool {

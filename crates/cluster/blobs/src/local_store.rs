@@ -11,8 +11,10 @@ use parking_lot::Mutex;
 use reqpath_platform::Disk;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::BlobId;
+use crate::ask::time_limit;
 use crate::format::{self, BlobFile};
 
 const FOLDER: &str = "blobs";
@@ -39,6 +41,9 @@ pub(crate) struct LocalStore {
     reserve_bytes: u64,
     /// A copy is listed only once it is synced.
     pub copies: Mutex<BTreeMap<BlobId, Copy>>,
+    /// When the disk last failed a write, had no room for it, or was found to hang. One that is merely busy refuses none.
+    pub refused_at: Mutex<Option<Instant>>,
+    written_at: Mutex<Instant>,
     writes: Semaphore,
     writing_bytes: AtomicU64,
     reads: Semaphore,
@@ -78,7 +83,8 @@ impl LocalStore {
         };
         let copies = Mutex::new(disk.list(FOLDER).await?.into_iter().filter_map(found).collect());
         let (writes, reads) = (Semaphore::new(WRITES_AT_ONCE), Semaphore::new(READS_AT_ONCE));
-        Ok(LocalStore { disk, reserve_bytes, copies, writes, writing_bytes: AtomicU64::new(0), reads })
+        let (refused_at, written_at, writing_bytes) = (Mutex::default(), Instant::now().into(), AtomicU64::new(0));
+        Ok(LocalStore { disk, reserve_bytes, copies, refused_at, written_at, writes, writing_bytes, reads })
     }
 
     pub fn blob_bytes(&self, id: BlobId) -> Option<u64> {
@@ -102,7 +108,13 @@ impl LocalStore {
 
     /// Must run to its end, or the file would be unknown until the next start.
     pub async fn write(&self, file: &BlobFile, claim: Claim) -> io::Result<()> {
-        let _turn = self.writes.try_acquire().map_err(|_| io::Error::other("too many writes wait for the disk"))?;
+        let note_refusal = || *self.refused_at.lock() = Some(Instant::now());
+        let Ok(_turn) = self.writes.try_acquire() else {
+            if self.written_at.lock().elapsed() > time_limit(0) {
+                note_refusal();
+            }
+            return Err(io::Error::other("too many writes wait for the disk"));
+        };
         let file_bytes = format::file_bytes(file.bytes());
         let needed = self.writing_bytes.fetch_add(file_bytes, Relaxed) + file_bytes;
         let written = match self.space(claim).await {
@@ -111,7 +123,8 @@ impl LocalStore {
             Err(cause) => Err(cause),
         };
         self.writing_bytes.fetch_sub(file_bytes, Relaxed);
-        written?;
+        written.inspect_err(|_| note_refusal())?;
+        *self.written_at.lock() = Instant::now();
         self.copies.lock().insert(file.id, Copy { file_bytes, state: CopyState::Written });
         Ok(())
     }

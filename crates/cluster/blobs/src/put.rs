@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use reqpath_platform::hedge::Hedge;
 use reqpath_platform::{Class, NodeId};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::ask::describe;
+use crate::ask::{describe, time_limit};
 use crate::bucket::Bucket;
 use crate::format::BlobFile;
 use crate::local_store::{Claim, FULL};
@@ -114,7 +115,7 @@ impl Node {
             return Err(BlobError::TooLarge(bytes));
         }
         let usable = |next: &Option<BlobId>| next.is_some_and(|id| id.number < NUMBERS_PER_GENERATION);
-        let _ = tokio::time::timeout(GENERATION_WAIT, self.next_id.subscribe().wait_for(usable).map(drop)).await;
+        let _ = timeout(GENERATION_WAIT, self.next_id.subscribe().wait_for(usable).map(drop)).await;
         let (mut taken, turn) = (None, self.turn.fetch_add(1, Relaxed));
         let set = if series.is_some() { SET_OF_SERIES } else { set_in_turn(turn) };
         self.next_id.send_if_modified(|next| {
@@ -169,6 +170,7 @@ impl Node {
                     Err(failures) => return Err(refusal(failures, peers.len().saturating_sub(needed))),
                 }
             }
+            self.satisfy_catalog(&mut hedge, &mut copies, &peers, file.bytes()).await?;
             Ok(copies.clone())
         };
         // Nobody will commit a blob whose writer has stopped waiting.
@@ -194,10 +196,39 @@ impl Node {
         last_copies
     }
 
+    /// Failed calls do not show that the other zones are out, since this node's own may be the one. So it asks them again
+    /// until one takes a copy, or the catalog has them out.
+    async fn satisfy_catalog(
+        &self,
+        hedge: &mut Hedge<'_, NodeId, (), String>,
+        copies: &mut Vec<NodeId>,
+        peers: &[Peer],
+        bytes: u64,
+    ) -> Result<(), BlobError> {
+        let (began, mut failures) = (Instant::now(), Vec::new());
+        while !self.registry.are_enough_copies(copies) {
+            if began.elapsed() > time_limit(bytes) {
+                let cause = if failures.is_empty() { "no answer".into() } else { describe(failures) };
+                return Err(BlobError::Unavailable(format!("cannot store a blob in a second zone: {cause}")));
+            }
+            match timeout(ZONES_REVIEW_INTERVAL, hedge.next_success()).await {
+                Ok(Ok((holder, ()))) => copies.push(holder),
+                Ok(Err(latest)) => {
+                    failures = latest;
+                    sleep(ZONES_REVIEW_INTERVAL).await;
+                    let zone = peers.iter().find(|peer| copies.contains(&peer.id)).map(Peer::failure_zone);
+                    hedge.untried.extend(peers.iter().filter(|it| Some(it.failure_zone()) != zone).map(|it| it.id));
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
     /// When one of two sites is lost, the puts that are under way must not wait out their calls to it.
     async fn await_fewer_zones(&self, zones: usize) {
         loop {
-            tokio::time::sleep(ZONES_REVIEW_INTERVAL).await;
+            sleep(ZONES_REVIEW_INTERVAL).await;
             if count_zones(self.registry.peers().iter().filter(|peer| peer.takes_copies())) < zones {
                 return;
             }

@@ -39,6 +39,11 @@ pub trait Registry: Send + Sync + 'static {
     /// All members, this node included, in the order of their ids.
     fn peers(&self) -> Vec<Peer>;
 
+    /// Whether the catalog would admit a blob that only these nodes hold, as far as this node has followed it.
+    fn are_enough_copies(&self, _copies: &[NodeId]) -> bool {
+        true
+    }
+
     /// Whether every node that works could read a blob from the store in this node's file.
     fn is_store_shared(&self) -> bool {
         true

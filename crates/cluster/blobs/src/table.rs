@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::entries::{Copies, Entries, Entry, Sum};
 use crate::leases::{LeaseStep, Leases};
 use crate::newest::Newest;
+use crate::placement::count_zones;
 use crate::{BUCKET, BlobId, NewBlob, Peer};
 
 pub const COPIES: usize = 3;
@@ -71,6 +72,9 @@ pub enum AdmitError {
     SeenBefore,
     #[error("a node that holds the blob has left the cluster")]
     HolderGone,
+    /// From level 6.
+    #[error("the blob's copies are all in one zone, though another is up")]
+    OneZone,
 }
 
 impl BlobTable {
@@ -182,6 +186,11 @@ impl BlobTable {
         self.blobs.get(id).map(|entry| entry.bytes)
     }
 
+    /// The nodes with a sound copy, whether or not they are up.
+    pub fn holders(&self, id: BlobId) -> Vec<NodeId> {
+        self.blobs.get(id).map(|entry| entry.holders.clone()).unwrap_or_default()
+    }
+
     pub fn is_held_by(&self, id: BlobId, node: NodeId) -> bool {
         self.blobs.get(id).is_some_and(|entry| entry.holders.contains(&node))
     }
@@ -199,28 +208,30 @@ impl BlobTable {
     /// merely be unrecorded is not short of copies, or a healthy cluster would always have some.
     pub fn totals(&self, peers: &[Peer]) -> StorageStatus {
         let wanted = if is_each_a_holder(peers) { peers.len().max(1) } else { copies_wanted(peers) };
-        let mut totals = StorageStatus::default();
+        let (mut totals, zones_wanted) = (StorageStatus::default(), zones_wanted(peers, |peer| !peer.draining));
+        let is_exposed = |copies: &Copies| copies.count_zones(peers, |peer| peer.up) < zones_wanted;
         for (copies, Sum { blobs, bytes }) in self.blobs.groups() {
             let reachable = copies.count_holders(peers, |peer| peer.up);
             totals.blobs += blobs;
             totals.bytes += bytes;
-            totals.blobs_short_of_copies += blobs * u64::from(reachable < wanted);
+            totals.blobs_short_of_copies += blobs * u64::from(reachable < wanted || is_exposed(copies));
             totals.blobs_unreachable += blobs * u64::from(reachable == 0);
             totals.blobs_lost += blobs * u64::from(copies.holders.is_empty());
         }
         if peers.iter().filter(|peer| peer.takes_copies() || peer.up && is_each_a_holder(peers)).count() >= COPIES {
-            totals.blobs_short_of_copies -= self.count_settling(peers, wanted);
+            totals.blobs_short_of_copies -= self.count_settling(peers, wanted, is_exposed);
         }
         totals
     }
 
     /// The blobs of the last seconds that have lost no copy, and lack only their last.
-    fn count_settling(&self, peers: &[Peer], wanted: usize) -> u64 {
+    fn count_settling(&self, peers: &[Peer], wanted: usize, is_exposed: impl Fn(&Copies) -> bool) -> u64 {
         let is_settling = |entry: &Entry| {
             entry.holders.len() == QUORUM
                 && QUORUM < wanted
                 && entry.damaged.is_empty()
                 && entry.count_holders(peers, |peer| peer.up) == QUORUM
+                && !is_exposed(entry)
         };
         self.newest.ids().filter_map(|id| self.blobs.get(id)).filter(is_settling).count() as u64
     }
@@ -260,9 +271,12 @@ impl BlobTable {
 
     /// Whether each blob on this node has all its copies on nodes that are up and staying, so that it may leave.
     pub fn is_drained(&self, node: NodeId, peers: &[Peer]) -> bool {
-        let wanted = copies_wanted(peers);
+        let stays = |peer: &Peer| peer.takes_copies() && peer.id != node;
+        let (wanted, zones_wanted) = (copies_wanted(peers), zones_wanted(peers, stays));
         let mut held = self.blobs.groups().filter(|(copies, _)| copies.has_copy_on(node));
-        held.all(|(copies, _)| copies.count_holders(peers, |peer| peer.takes_copies() && peer.id != node) >= wanted)
+        held.all(|(copies, _)| {
+            copies.count_holders(peers, stays) >= wanted && copies.count_zones(peers, stays) >= zones_wanted
+        })
     }
 
     pub(crate) fn entries(
@@ -343,6 +357,11 @@ pub fn lacks_takers(peers: &[Peer]) -> bool {
 
 pub(crate) fn copies_wanted(peers: &[Peer]) -> usize {
     peers.iter().filter(|peer| !peer.draining).count().clamp(1, COPIES)
+}
+
+/// How many zones a blob needs, if it is to outlast any one of those that such nodes are in.
+pub(crate) fn zones_wanted(peers: &[Peer], counts: impl Fn(&Peer) -> bool) -> usize {
+    count_zones(peers.iter().filter(|peer| counts(peer))).min(QUORUM)
 }
 
 fn has_bit(bitmap: &[u8], number: u32) -> bool {

@@ -120,6 +120,9 @@ pub struct Heartbeat {
     pub applied_index: u64,
     pub applied_ns: i64,
     pub cannot_reach: Vec<NodeId>,
+    /// Its disk has lately been too full for a blob, or has failed to store one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub refuses_copies: bool,
     /// If it has a lease.
     pub work: Option<Standing>,
 }

@@ -55,6 +55,14 @@ impl Catalog {
         (age_ns > STALE_AFTER_NS).then(cause)
     }
 
+    /// Says why the cluster goes on without this node, though its commands may still be committed.
+    pub fn exclusion(&self) -> Option<String> {
+        let id = self.id();
+        let missed = || self.read(|state| state.roster.parted_from(id, state.now).first().copied());
+        self.staleness()
+            .or_else(|| Some(format!("it cannot reach node {}, so its answers would be partial", missed()?)))
+    }
+
     /// Joining lifts a node's bar, and a leader of the earlier release would give it a lease at once. So a new bar goes with
     /// it.
     pub async fn join(&self, join: Join) -> Result<Reply, ProposeError> {
@@ -65,7 +73,7 @@ impl Catalog {
 
     /// Runs the controller while this node leads, and commits its decisions.
     pub async fn keep_control(self) {
-        let (mut controller, mut applied) = (Controller::default(), self.applied());
+        let (mut controller, mut applied) = (Controller::on(self.id()), self.applied());
         loop {
             // Such a leader would give a node of either release a lease at its next look, so the bar must come sooner.
             match self.is_led_by_earlier_release() {
@@ -75,7 +83,7 @@ impl Catalog {
             let decision = if self.leader() == Some(self.id()) {
                 self.read(|state| controller.decide(state))
             } else {
-                controller = Controller::default();
+                controller = Controller::on(self.id());
                 self.is_led_by_earlier_release().then(|| self.read(Controller::keep_releases_apart)).flatten()
             };
             if let Some(decision) = decision {
@@ -140,6 +148,10 @@ impl Registry for Catalog {
             peers.iter_mut().for_each(|peer| peer.up &= !is_parted(peer.id));
             peers
         })
+    }
+
+    fn are_enough_copies(&self, copies: &[NodeId]) -> bool {
+        self.read(|state| state.are_enough_copies(copies))
     }
 
     fn is_restored(&self) -> bool {

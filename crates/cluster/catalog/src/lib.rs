@@ -9,6 +9,7 @@ mod budget;
 mod command;
 mod controller;
 mod cost;
+mod durability;
 mod handle;
 mod host_partitions;
 mod hosts;

@@ -79,6 +79,8 @@ pub struct Node {
     pub(crate) last_heartbeat_ns: i64,
     pub(crate) cannot_reach: Vec<NodeId>,
     pub(crate) complaining_since_ns: Option<i64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) refuses_copies: bool,
     pub(crate) bar: Bar,
     /// As it joined. The earlier release's snapshots would lose it, so none holds it, and no command may depend on it.
     #[serde(skip)]
@@ -189,7 +191,7 @@ impl Roster {
         }
         node.complaining_since_ns =
             node.complaining_since_ns.or(Some(now.uptime_ns)).filter(|_| !heartbeat.cannot_reach.is_empty());
-        node.cannot_reach = heartbeat.cannot_reach;
+        (node.cannot_reach, node.refuses_copies) = (heartbeat.cannot_reach, heartbeat.refuses_copies);
         let Some((working, standing)) = heartbeat.work.and_then(|it| Some((self.working.get_mut(&it.worker_id)?, it)))
         else {
             return Ok(());

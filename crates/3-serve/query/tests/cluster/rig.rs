@@ -76,8 +76,15 @@ async fn heartbeat(catalog: Catalog, Join { node, incarnation, .. }: Join) {
     loop {
         let applied = *catalog.applied().borrow();
         let (applied_index, applied_ns) = (applied.index, applied.time_ns);
-        let heartbeat =
-            Heartbeat { node, incarnation, applied_index, applied_ns, cannot_reach: Vec::new(), work: None };
+        let heartbeat = Heartbeat {
+            node,
+            incarnation,
+            applied_index,
+            applied_ns,
+            cannot_reach: Vec::new(),
+            refuses_copies: false,
+            work: None,
+        };
         let _ = catalog.propose(Command::Heartbeat(heartbeat)).await;
         if let Some(decision) =
             catalog.read(|state| controller.decide(state)).filter(|_| catalog.leader() == Some(node))

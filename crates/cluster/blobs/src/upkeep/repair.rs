@@ -1,5 +1,5 @@
-//! Copies to this node the blobs that are short of copies, replaces its own damaged ones, and takes over old blobs
-//! while it has far less than its share, or if their copies are in too few zones.
+//! Copies to this node the blobs that are short of copies or in one zone only, replaces its own damaged ones, and takes
+//! over old blobs while it has far less than its share, or if their copies could be in three zones.
 //!
 //! All nodes rank the candidates for a blob alike. The first acts when the repair is due, and each later one only
 //! after a further wait, in case those before it are full or cut off.
@@ -19,12 +19,12 @@ use crate::entries::{Copies, Entry};
 use crate::local_store::{Claim, CopyState};
 use crate::node::Node;
 use crate::placement::{Placement, count_zones};
-use crate::table::{COPIES, copies_wanted, is_each_a_holder};
+use crate::table::{COPIES, copies_wanted, is_each_a_holder, zones_wanted};
 use crate::{BlobId, BlobTable, Peer};
 
 /// Outlasts a restart, and the lives of most blobs.
 const PATIENT_WAIT: Duration = Duration::from_secs(60);
-/// For a last copy, or a draining holder. Outlasts the report of a third copy.
+/// For a last copy, a draining holder, or a blob that only one zone has. Outlasts the report of a third copy.
 const URGENT_WAIT: Duration = Duration::from_secs(3);
 const WAIT_PER_RANK: Duration = Duration::from_secs(30);
 const RETRY_WAIT: Duration = Duration::from_secs(10);
@@ -99,7 +99,11 @@ fn plan(node: &Node, table: &BlobTable, walk: &mut Walk, peers: &[Peer], is_fill
     let has_zones = peers.iter().any(|peer| peer.zone.is_some());
     let place_in = |ranked: Vec<&Peer>| ranked.iter().position(|peer| peer.id == node.id).unwrap_or(usize::MAX);
     let stays_with = |entry: &Copies, peer: &Peer| peer.takes_copies() && entry.holders.contains(&peer.id);
-    let is_bunched = |entry: &Copies| has_zones && count_zones(peers.iter().filter(|it| stays_with(entry, it))) < zones;
+    let is_bunched = |entry: &Copies| has_zones && entry.count_zones(peers, Peer::takes_copies) < zones;
+    // A holder that is down counts here, so that a restart sets no copying off.
+    let zones_wanted = zones_wanted(peers, Peer::takes_copies);
+    let is_exposed = |entry: &Copies| has_zones && entry.count_zones(peers, |peer| !peer.draining) < zones_wanted;
+    let own_zone = peers.iter().find(|peer| peer.id == node.id).map(Peer::failure_zone);
     let is_kept_whole = is_each_a_holder(peers) && peers.iter().any(|peer| peer.id == node.id && peer.draining);
     let is_missed = |entry: &Copies| is_kept_whole && !entry.has_copy_on(node.id);
     let needs_look = |entry: &Copies| {
@@ -123,17 +127,19 @@ fn plan(node: &Node, table: &BlobTable, walk: &mut Walk, peers: &[Peer], is_fill
         // Two new nodes may both be due. The second need not wait until the first one's copy has displaced an old one.
         let fills = || is_filling && staying >= COPIES && is_due();
         let spreads = || staying == COPIES && is_bunched(&entry) && rivals_ahead() == 0;
-        let is_move = is_candidate && !entry.has_copy_on(node.id) && (fills() || spreads());
-        let state = (is_move || is_missed(&entry) || staying < wanted || !entry.damaged.is_empty())
+        let is_neighbour = |peer: &Peer| is_staying(peer) && Some(peer.failure_zone()) == own_zone;
+        let secures = is_candidate && is_exposed(&entry) && !peers.iter().any(is_neighbour);
+        let is_move = is_candidate && !secures && !entry.has_copy_on(node.id) && (fills() || spreads());
+        let state = (is_move || secures || is_missed(&entry) || staying < wanted || !entry.damaged.is_empty())
             .then(|| copies.get(&id).map(|copy| copy.state))?;
         peers.iter().find(|peer| peer.up && entry.has_copy_on(peer.id))?;
         let reachable_copies = entry.count_holders(peers, |peer| peer.up);
         let wait = match state {
             Some(CopyState::Damaged) => Duration::ZERO,
             None if is_move || is_missed(&entry) => PATIENT_WAIT,
-            None if is_candidate && staying < wanted => {
-                let is_urgent = reachable_copies <= 1 || staying < reachable_copies;
-                let turn = rivals_ahead().saturating_sub(wanted - staying - 1);
+            None if secures || is_candidate && staying < wanted => {
+                let is_urgent = secures || reachable_copies <= 1 || staying < reachable_copies;
+                let turn = rivals_ahead().saturating_sub(wanted.saturating_sub(staying + 1));
                 WAIT_PER_RANK * turn as u32 + if is_urgent { URGENT_WAIT } else { PATIENT_WAIT }
             }
             _ => return None,

@@ -307,3 +307,27 @@ fn copies_spread_over_zones_once_there_are_any_and_again_after_one_was_lost() {
         assert_spread(&cluster, &blobs).await;
     });
 }
+
+#[test]
+fn blobs_that_one_site_alone_has_are_short_of_copies_until_the_other_has_fetched_them() {
+    run(1, |world| async move {
+        let mut cluster = Cluster::start(world, 6).await;
+        (0..6).for_each(|node| cluster.change_peer(node, |peer| peer.zone = Some(["a", "b"][node / 3].into())));
+        (3..6).for_each(|node| cluster.take_down(node));
+        let mut blobs = Vec::new();
+        for seed in 0..24 {
+            blobs.push(cluster.commit(seed % 3, &content(seed as u64, 100)).await);
+        }
+        wait(10).await;
+        for node in 3..6 {
+            cluster.restart(node).await;
+        }
+        assert_eq!(cluster.short_of_copies(), 24);
+        wait(10).await;
+        assert_eq!(cluster.short_of_copies(), 0);
+        assert!(blobs.iter().all(|&id| cluster.files(id).iter().any(|&node| node >= 3)));
+
+        let (last_in_site, catalog) = (*cluster.files(blobs[0]).last().unwrap(), cluster.catalog.lock());
+        assert!(!catalog.table.is_drained(NodeId(last_in_site as u64), &catalog.peers));
+    });
+}

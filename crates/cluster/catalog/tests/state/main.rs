@@ -8,6 +8,7 @@ mod parcels;
 mod releases;
 mod rig;
 mod settings;
+mod sites;
 mod speeds;
 mod spools;
 mod views;

@@ -10,15 +10,23 @@ pub struct Rig {
     pub at: Applied,
     /// What the checkpoints say of these hosts' host partitions.
     pub costs: Vec<(&'static str, Cost)>,
-    controller: Controller,
+    /// The holders of new blobs.
+    pub copies: Vec<NodeId>,
+    pub controller: Controller,
     blobs: u32,
 }
 
 impl Rig {
     pub fn with_nodes(count: u64) -> Self {
         let at = Applied { time_ns: 1000 * SECOND_NS, ..Applied::default() };
-        let mut rig =
-            Rig { state: State::default(), at, costs: Vec::new(), controller: Controller::default(), blobs: 0 };
+        let mut rig = Rig {
+            state: State::default(),
+            at,
+            costs: Vec::new(),
+            copies: vec![NodeId(1)],
+            controller: Controller::default(),
+            blobs: 0,
+        };
         rig.apply(Command::Blobs(BlobCommand::OpenGeneration { writer: NodeId(1), generation: 1 })).unwrap();
         (1..=count).for_each(|node| rig.join(node, 0));
         rig.decide();
@@ -59,7 +67,15 @@ impl Rig {
                     ..Standing::default()
                 });
                 let (node, applied_ns, cannot_reach) = (NodeId(node), time_ns, Vec::new());
-                let mut heartbeat = Heartbeat { node, incarnation: 0, applied_index, applied_ns, cannot_reach, work };
+                let mut heartbeat = Heartbeat {
+                    node,
+                    incarnation: 0,
+                    applied_index,
+                    applied_ns,
+                    cannot_reach,
+                    refuses_copies: false,
+                    work,
+                };
                 adjust(&mut heartbeat);
                 self.apply(Command::Heartbeat(heartbeat)).unwrap();
                 if time_ns % SECOND_NS == 0 && self.worker_id(node.0).is_some() {
@@ -97,7 +113,7 @@ impl Rig {
     pub fn blob(&mut self) -> NewBlob {
         self.blobs += 1;
         let id = BlobId { writer: NodeId(1), generation: 1, number: self.blobs };
-        NewBlob { id, bytes: 1, copies: vec![NodeId(1)] }
+        NewBlob { id, bytes: 1, copies: self.copies.clone() }
     }
 
     pub fn log_object(&mut self, news: Vec<(&str, HostNews)>) -> Command {

@@ -38,6 +38,19 @@ struct Faults {
     closed_to: BTreeSet<(String, String)>,
     /// By sender and receiver.
     cuts: BTreeMap<(String, String), Cut>,
+    /// By caller and callee.
+    refusing: BTreeSet<(String, String)>,
+}
+
+impl Faults {
+    fn is_cut(&self, from: &str, to: &str) -> bool {
+        let cut = self.cuts.get(&(from.to_owned(), to.to_owned()));
+        cut.is_some_and(|cut| (cut.since.elapsed().as_nanos() / cut.flap.as_nanos()).is_multiple_of(2))
+    }
+
+    fn refuses(&self, caller: &str, callee: &str) -> bool {
+        self.refusing.contains(&(caller.to_owned(), callee.to_owned())) && self.is_cut(caller, callee)
+    }
 }
 
 struct Cut {
@@ -93,6 +106,12 @@ impl SimNetwork {
         self.faults.lock().cuts.insert((from.to_owned(), to.to_owned()), Cut { since: Instant::now(), flap });
     }
 
+    /// Calls over this link then fail at once, as behind a firewall that resets connections.
+    pub fn refuse_while_cut(&self, one: &str, other: &str) {
+        let both_ways = [(one, other), (other, one)].map(|(caller, callee)| (caller.to_owned(), callee.to_owned()));
+        self.faults.lock().refusing.extend(both_ways);
+    }
+
     /// No call reaches this address, while its own calls are still answered.
     pub fn close_port(&self, address: &str) {
         self.lose_requests_from_size(address, 0);
@@ -141,11 +160,9 @@ impl SimNetwork {
     fn transit(&self, from: &str, to: &str, service: Service) -> Option<Duration> {
         let rng = self.streams.named(format!("link {from} {to} {service:?}"));
         let faults = self.faults.lock();
-        let cut = faults.cuts.get(&(from.to_owned(), to.to_owned()));
-        let is_cut = cut.is_some_and(|cut| (cut.since.elapsed().as_nanos() / cut.flap.as_nanos()).is_multiple_of(2));
         let extra: Duration = [from, to].iter().filter_map(|address| faults.slow.get(*address)).sum();
         let delay = rng.duration(faults.delay.clone().unwrap_or(USUAL_DELAY));
-        (!is_cut && !rng.chance(faults.loss)).then_some(delay + extra)
+        (!faults.is_cut(from, to) && !rng.chance(faults.loss)).then_some(delay + extra)
     }
 
     async fn round_trip(
@@ -162,6 +179,10 @@ impl SimNetwork {
             service: Some((service, class)),
             is_answer,
         };
+        if self.faults.lock().refuses(from, to) {
+            sleep(*USUAL_DELAY.end()).await;
+            return Some(Err(NetError::NoAnswer(format!("the connection to {to} was reset"))));
+        }
         let there = self
             .transit(from, to, service)
             .filter(|_| self.faults.lock().closed.get(to).is_none_or(|&bytes| request.len() < bytes))

@@ -239,6 +239,11 @@ impl Server {
         self.dials.lock().compute_delay = delay;
     }
 
+    /// From now on its disk has only the reserve left, in which the catalog's log still fits.
+    pub fn leave_no_room_for_blobs(&self) {
+        self.dials.lock().is_at_reserve = true;
+    }
+
     /// What its machine says from now on.
     pub fn set_memory(&self, memory: Memory) {
         self.dials.lock().memory = Some(memory);

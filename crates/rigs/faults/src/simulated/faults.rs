@@ -101,6 +101,16 @@ pub enum Fault {
     /// One of the agents that share a name reaches no node.
     #[serde(rename = "NamesakeCut")]
     ClashingAgentCut,
+
+    /// The link between two sites drops all packets. Each of these ends with the loss of a site.
+    SitesDrop,
+    /// It resets connections.
+    SitesRefuse,
+    /// It does either, and comes back again and again.
+    SitesFlap,
+    /// The link between a site and the witness drops all packets.
+    WitnessDrops,
+    WitnessRefuses,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -124,6 +134,8 @@ pub(super) enum Sort {
     Recovery,
     /// Seeds from [`Scenario::PARTING_FROM`](super::Scenario::PARTING_FROM) draw these.
     Parting,
+    /// Each seed from [`Scenario::SITES_FROM`](super::Scenario::SITES_FROM) has one.
+    OfSites,
 }
 
 impl Fault {
@@ -141,7 +153,8 @@ impl Fault {
             _ if self < Fault::StarvedLinkers => Sort::Strain,
             _ if self < Fault::BacklogThenWriteOff => Sort::Backdrop,
             _ if self < Fault::AllAgentsCut => Sort::Recovery,
-            _ => Sort::Parting,
+            _ if self < Fault::SitesDrop => Sort::Parting,
+            _ => Sort::OfSites,
         }
     }
 }
@@ -279,6 +292,9 @@ impl Rig {
             Fault::FleetCut => self.cut_fleet(lasting).await,
             Fault::AllAgentsCut => switch(lasting, |on| self.fleet.uplink.set_cut(on)).await,
             Fault::ClashingAgentCut => self.cut_clashing_agent(lasting).await,
+            Fault::SitesDrop | Fault::SitesRefuse | Fault::SitesFlap | Fault::WitnessDrops | Fault::WitnessRefuses => {
+                self.cut_and_lose_site(fault, target, lasting).await?;
+            }
             Fault::Resends => switch(lasting, |on| self.set_resending(if on { 0.3 } else { 0.0 })).await,
             Fault::Unplugged => {
                 let door = switch(lasting, |on| target.door.lock().loses_requests = on);

@@ -24,6 +24,7 @@ pub(super) const BLOB_FOLDER: &str = "blobs/";
 pub(super) struct Dials {
     pub compute_delay: Duration,
     pub has_jumped: bool,
+    pub is_at_reserve: bool,
     pub memory: Option<Memory>,
     /// Since when its hypervisor has taken this share of its time.
     pub steal: Option<(Instant, f64)>,
@@ -196,6 +197,7 @@ impl Disk for Hardware {
     }
 
     async fn space(&self) -> io::Result<(u64, u64)> {
-        self.inner.disk.space().await
+        let (free, total) = self.inner.disk.space().await?;
+        Ok((if self.dials.lock().is_at_reserve { 0 } else { free }, total))
     }
 }

@@ -14,6 +14,7 @@ mod pinned;
 mod recoveries;
 mod scenario;
 mod seeds;
+mod sites;
 mod strains;
 mod traffic;
 mod uplink;

@@ -197,7 +197,7 @@ impl Rig {
     }
 
     /// Until a status shows every node at work and no blob short of copies. Returns when that was asked for.
-    async fn wait_until_whole(&self) -> Result<i64> {
+    pub(super) async fn wait_until_whole(&self) -> Result<i64> {
         let is_whole = async || {
             let asked_ns = self.history.now_ns();
             let status = self.cluster.any().status().await?;

@@ -57,6 +57,8 @@ impl Scenario {
     pub const PARTING_FROM: u64 = 50_000_000;
     /// Seeds from here on draw a write-off or a revert amid a backlog, or a long restore.
     pub const RECOVERIES_FROM: u64 = 90_000_000;
+    /// Seeds from here on have two sites and a witness, cut a link between them, and lose a site.
+    pub const SITES_FROM: u64 = 200_000_000;
 
     /// Three nodes, default settings and no fault.
     pub fn calm(seed: u64) -> Self {
@@ -83,6 +85,9 @@ impl Scenario {
     /// at a follower, both mid-commit and not. Up to four more overlap with it.
     pub fn drawn(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
+        if seed >= Self::SITES_FROM {
+            return Scenario::draw_sites(seed, random);
+        }
         if seed >= Self::RECOVERIES_FROM {
             return Scenario::draw_recovery(seed, random);
         }
@@ -162,6 +167,21 @@ impl Scenario {
         scenario.spool_bytes_max = 1 << 20;
         scenario.options.prompt_agents = true;
         scenario.options.seconds = Some((at + lasting + 25 * SECOND).as_secs() as f64);
+        scenario
+    }
+
+    fn draw_sites(seed: u64, random: &mut SmallRng) -> Self {
+        let (all, at) = (of_sort(OfSites), random.random_range(6 * SECOND..=14 * SECOND));
+        let injected_fault = InjectedFault { at, ..draw_injected_fault(all[seed as usize % all.len()], at, random) };
+        let mut scenario = Scenario {
+            nodes: *[5, 5, 5, 6, 7].choose(random).unwrap(),
+            zones: Some(2),
+            has_witness: true,
+            injected_faults: vec![injected_fault],
+            ..Scenario::calm(seed)
+        };
+        scenario.options.prompt_agents = random.random();
+        scenario.options.seconds = Some((at + injected_fault.lasting + 16 * SECOND).as_secs() as f64);
         scenario
     }
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use reqpath_agent::Transport;
 use reqpath_records::{Ack, Name, Shipment};
 
+use super::Server;
 use super::door::Wire;
 
 const SHIPMENTS_KEPT: usize = 200;
@@ -24,6 +25,8 @@ struct Shared {
     is_cut: AtomicBool,
     delay: Mutex<Duration>,
     cut_hosts: Mutex<BTreeSet<Name>>,
+    /// By host and node's URL.
+    cut_paths: Mutex<BTreeSet<(Name, String)>>,
     latest: Mutex<VecDeque<(String, Shipment)>>,
 }
 
@@ -35,6 +38,7 @@ impl Uplink {
                 is_cut: false.into(),
                 delay: Mutex::default(),
                 cut_hosts: Mutex::default(),
+                cut_paths: Mutex::default(),
                 latest: Mutex::default(),
             }),
             None,
@@ -58,6 +62,12 @@ impl Uplink {
     pub fn set_host_cut(&self, host: Name, is_cut: bool) {
         let mut hosts = self.0.cut_hosts.lock();
         _ = if is_cut { hosts.insert(host) } else { hosts.remove(&host) };
+    }
+
+    /// The host's agent still reaches the other nodes.
+    pub fn set_path_cut(&self, host: Name, node: &Server, is_cut: bool) {
+        let (mut paths, path) = (self.0.cut_paths.lock(), (host, node.config.url.clone()));
+        _ = if is_cut { paths.insert(path) } else { paths.remove(&path) };
     }
 
     /// Whether any of the latest shipments went ahead of a backlog.
@@ -84,6 +94,9 @@ impl Transport for Uplink {
     async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String> {
         if self.0.is_cut.load(Relaxed) || self.0.cut_hosts.lock().contains(&self.1.unwrap_or(shipment.host)) {
             return Err("the agent is cut off".into());
+        }
+        if self.0.cut_paths.lock().contains(&(shipment.host, url.to_owned())) {
+            return Err("the agent is cut off from this node".into());
         }
         {
             let mut latest = self.0.latest.lock();

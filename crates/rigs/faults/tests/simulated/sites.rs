@@ -62,6 +62,43 @@ fn of_two_sites_that_reach_only_the_witness_one_goes_on_and_the_other_is_not_rea
 }
 
 #[test]
+fn the_agents_of_the_site_that_is_out_do_not_hold_up_the_other() {
+    let mut lag_ms = 0;
+    survive_with(&two_sites(46), async |rig| {
+        sleep(WARM).await;
+        let leader = rig.cluster.leader().unwrap();
+        let agents = leader.status().await?.agents;
+        let confine = |is_cut| {
+            for (place, agent) in agents.iter().enumerate() {
+                let is_out = |server: &&Server| (server.zone() == leader.zone()) == (place % 3 > 0);
+                let far = rig.cluster.servers.iter().filter(is_out);
+                far.for_each(|server| rig.fleet.uplink.set_path_cut(agent.host, server, is_cut));
+            }
+        };
+        confine(true);
+        let look = async {
+            sleep(19 * SECOND).await;
+            leader.partial_status().await
+        };
+        lag_ms = futures::join!(cut(rig, 0, &[1]), look).1?.nodes.iter().map(|node| node.lag_ms).max().unwrap();
+        confine(false);
+        Ok(())
+    });
+    assert!(lag_ms < 5000, "{lag_ms}");
+}
+
+#[test]
+fn one_site_goes_on_while_the_disks_of_the_other_have_no_room_for_blobs() {
+    let (verdict, history) = survive_with(&two_sites(47), async |rig| {
+        sleep(WARM).await;
+        site(rig, 1).iter().for_each(Server::leave_no_room_for_blobs);
+        Ok(())
+    });
+    assert!(verdict.longest_acknowledgement <= 3 * SECOND && verdict.prompt_complete.percent() >= 99.0);
+    assert!(history.statuses().last().unwrap().storage.blobs_short_of_copies > 0);
+}
+
+#[test]
 fn a_site_that_is_cut_off_gives_its_final_traces_and_denies_none() {
     survive_with(&two_sites(44), async |rig| {
         sleep(WARM).await;

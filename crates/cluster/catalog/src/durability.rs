@@ -1,0 +1,82 @@
+//! Which copies are enough for a blob: those that would outlast the loss of a zone, unless the log shows that no other zone
+//! can take one.
+//!
+//! A writer cannot judge that. If its calls to the other site fail, it may be in the site that is about to be given up, and
+//! its commands still reach the leader through a witness. Only the leader's side hears from the log that the other is out.
+
+use reqpath_blobs::{AdmitError, BlobCommand, NewBlob};
+use reqpath_platform::NodeId;
+
+use crate::{Command, Node, ParcelCommand, Seal, State};
+
+impl Command {
+    /// Those that it would admit.
+    fn new_blobs(&self) -> Vec<&NewBlob> {
+        match self {
+            Command::LogObject { blob, .. } => vec![blob],
+            Command::Seal(Seal { segments, receipt, .. }) => segments.iter().map(|it| &it.0).chain([receipt]).collect(),
+            Command::Checkpoint { blob, progress, .. } => progress.new_dormant.iter().chain([blob]).collect(),
+            Command::Segments(command) => command.new_blobs().collect(),
+            Command::Parcels(
+                ParcelCommand::Add(blob, _)
+                | ParcelCommand::Merge { output: blob, .. }
+                | ParcelCommand::Trim { output: blob, .. },
+            ) => vec![blob],
+            // Listed, so that a new command cannot be forgotten here.
+            Command::Parcels(ParcelCommand::Expire(_))
+            | Command::Join(_)
+            | Command::Heartbeat(_)
+            | Command::Decide(_)
+            | Command::Stalled { .. }
+            | Command::Delayed { .. }
+            | Command::Blobs(_)
+            | Command::Drain(..)
+            | Command::ForgetNode(_)
+            | Command::RetireHost(_)
+            | Command::WriteOff
+            | Command::Settings(_)
+            | Command::FinishRestore
+            | Command::Alerting(_)
+            | Command::Released(_) => Vec::new(),
+        }
+    }
+}
+
+impl State {
+    /// Whether a new blob may rest on these nodes alone.
+    pub fn are_enough_copies(&self, copies: &[NodeId]) -> bool {
+        if self.are_spread(copies) {
+            return true;
+        }
+        let zone = copies.first().and_then(|&node| self.settings.zone(node));
+        let holders = self.roster.nodes().iter().filter(|&(&id, _)| !self.settings.is_witness(id));
+        let live = holders.filter(|(_, node)| node.is_alive(self.now));
+        let (inside, outside): (Vec<_>, Vec<_>) = live.partition(|&(&id, _)| self.settings.zone(id) == zone);
+        outside.is_empty() || !inside.is_empty() && !outside.into_iter().any(|(&id, node)| self.takes_copies(id, node))
+    }
+
+    /// A node that names no zone fails alone, and so does an S3-compatible store.
+    fn are_spread(&self, copies: &[NodeId]) -> bool {
+        let mut zones = copies.iter().map(|&node| self.settings.zone(node));
+        zones.next().is_some_and(|first| first.is_none() || zones.any(|other| other != first))
+    }
+
+    fn takes_copies(&self, id: NodeId, node: &Node) -> bool {
+        !node.draining && !node.refuses_copies && self.roster.parted_from(id, self.now).is_empty()
+    }
+
+    /// Refuses a command that would admit a blob without enough copies, and keeps a node from giving up a blob's last copy
+    /// in a second zone.
+    pub(crate) fn guard_copies(&self, command: &mut Command) -> Result<(), AdmitError> {
+        if let Command::Blobs(BlobCommand::Shed { node, blobs }) = command {
+            blobs.retain(|&blob| {
+                let holders = self.blobs.holders(blob);
+                let others = Vec::from_iter(holders.iter().copied().filter(|holder| holder != node));
+                self.are_spread(&others) || !self.are_spread(&holders)
+            });
+        }
+        // A command that is sent again must get the answer that its blobs were admitted before.
+        let is_exposed = |blob: &&NewBlob| !self.are_enough_copies(&blob.copies) && self.blobs.check(blob).is_ok();
+        if command.new_blobs().iter().any(is_exposed) { Err(AdmitError::OneZone) } else { Ok(()) }
+    }
+}
