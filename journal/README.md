@@ -181,6 +181,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [One query language over segments that are packed by trace](traceql.md)
 - [Timings: spans added up by sort and second, for TraceQL](timings.md)
 - [SDKs' spans are kept apart, and joined when a trace is read](sdk-spans.md)
+- [An SDK's span is placed by evidence, against all stored requests](placing-sdk-spans.md)
 - [A period against last week, and who needs a route](changes-and-dependents.md)
 
 ## Blame and the UI

@@ -3,10 +3,12 @@
 mod collector;
 mod convert;
 mod failure;
+pub mod fit;
 mod grpc;
 mod http;
 mod links;
 pub mod parentage;
+pub mod placement;
 pub mod sdk;
 
 pub use collector::{Collector, CollectorError, Delivery, Protocol, Settings};

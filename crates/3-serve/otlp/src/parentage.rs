@@ -5,34 +5,48 @@
 use reqpath_records::{Span, SpanId, TraceId};
 use rustc_hash::FxHashMap;
 
-use crate::sdk::{Placement, SdkSpan};
+use crate::fit::{Captured, Certainty, Served};
+use crate::placement::Placement;
+use crate::sdk::SdkSpan;
 
 /// Captured requests are known by their indexes, as in a [`Placement`].
-#[derive(Default)]
 pub struct Parentage<'a> {
-    /// For each span below one that serves a request: that one, and its captured request if it has one.
-    origins: FxHashMap<(TraceId, SpanId), (&'a SdkSpan, Option<usize>)>,
-    served: Vec<(&'a SdkSpan, usize)>,
+    spans: &'a [SdkSpan],
+    captured: &'a [Captured<'a>],
+    /// For each span of a request: the placement of the one that serves it.
+    origins: FxHashMap<(TraceId, SpanId), Placement>,
+    /// For each request: the span that is surely its own.
+    own: FxHashMap<usize, &'a SdkSpan>,
 }
 
 impl<'a> Parentage<'a> {
-    /// The spans of one trace, and where [`place`](crate::sdk::place) put them.
-    pub fn add(&mut self, trace: TraceId, spans: &'a [SdkSpan], placements: &[Placement]) {
-        for tree in placements.chunk_by(|_, next| next.depth > 0) {
-            let (top, request) = (&spans[tree[0].span], tree[0].request);
-            if top.serves() {
-                self.served.extend(request.map(|request| (top, request)));
-                self.origins.extend(tree[1..].iter().map(|it| ((trace, spans[it.span].id()), (top, request))));
+    pub fn new(spans: &'a [SdkSpan], captured: &'a [Captured<'a>], placements: &[Placement]) -> Self {
+        let (mut origins, mut own) = (FxHashMap::default(), FxHashMap::default());
+        let id = |it: &Placement| (spans[it.span].trace(), spans[it.span].id());
+        for tree in placements.chunk_by(|_, next| next.depth > 0).filter(|tree| spans[tree[0].span].serves()) {
+            if let Some((request, Certainty::Sure)) = tree[0].request {
+                own.insert(request, &spans[tree[0].span]);
             }
+            // A call with no span of its own names its request's. An id that both sides of a call have stands for the caller's.
+            origins.entry(id(&tree[0])).or_insert(tree[0]);
+            origins.extend(tree[1..].iter().map(|it| (id(it), tree[0])));
         }
+        Parentage { spans, captured, origins, own }
     }
 
-    /// Whether this request made the call. `None` if the SDKs' spans do not tell.
+    /// Whether this request made the call. `None` if the SDKs' spans do not tell for sure.
     pub fn made(&self, request: usize, call: &Span) -> Option<bool> {
-        let context = call.facts.trace_context;
-        let &(origin, its_request) = self.origins.get(&context.trace().zip(context.span())?)?;
+        let (context, own) = (call.facts.trace_context, self.own.get(&request)?);
+        let origin = self.origins.get(&context.trace().zip(context.span())?)?;
+        let span = &self.spans[origin.span];
         // A proxy passes on the header of a span that another process made.
-        let is_same_process = self.served.iter().any(|&(own, at)| at == request && own.resource == origin.resource);
-        is_same_process.then_some(its_request == Some(request))
+        if own.resource != span.resource || self.captured[request].span.facts.trace_context == context {
+            return None;
+        }
+        match origin.request {
+            Some((its, _)) if self.captured[its].span.instance != call.instance => None,
+            Some((its, Certainty::Sure)) => Some(its == request),
+            _ => Served::of(span).fit(self.captured[request]).is_none().then_some(false),
+        }
     }
 }

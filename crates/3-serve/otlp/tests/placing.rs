@@ -1,12 +1,14 @@
 //! Which captured request an SDK's span goes under.
 
+use reqpath_otlp::fit::Captured;
 use reqpath_otlp::parentage::Parentage;
+use reqpath_otlp::placement::place;
 use reqpath_otlp::proto::resource::v1::Resource;
 use reqpath_otlp::proto::trace::v1 as otlp;
 use reqpath_otlp::proto::trace::v1::span::SpanKind;
-use reqpath_otlp::sdk::{SdkSpan, place};
+use reqpath_otlp::sdk::SdkSpan;
 use reqpath_otlp::text;
-use reqpath_records::{MILLISECOND_NS, Record, Span, SpanId, TraceContext, TraceId};
+use reqpath_records::{Kind, MILLISECOND_NS, Record, Span, SpanId, TraceContext, TraceId};
 
 fn captured(start_ms: i64, end_ms: i64, port: u16) -> Span {
     let [start_ns, end_ns] = [start_ms, end_ms].map(|ms| ms * MILLISECOND_NS);
@@ -34,15 +36,18 @@ fn sent(kind: SpanKind, id: u64, parent: u64, port: Option<u16>) -> SdkSpan {
 }
 
 fn request_of(parent: u64, port: Option<u16>, captured: &[Span]) -> Option<usize> {
-    place(&[sent(SpanKind::Server, 1, parent, port)], &Vec::from_iter(captured))[0].request
+    place(&[sent(SpanKind::Server, 1, parent, port)], &Captured::all_of(captured.iter()))[0].request.map(|it| it.0)
 }
 
 #[test]
-fn a_header_decides_whatever_the_times() {
-    let mut with_header = captured(900, 950, 2);
+fn a_header_decides_whatever_the_times_unless_the_port_differs_too() {
+    let mut with_header = captured(900, 950, 1);
     with_header.facts.trace_context = TraceContext::new(Some(TraceId(7)), Some(SpanId(5)));
     let both = [captured(100, 110, 1), with_header];
     assert_eq!([5, 6].map(|parent| request_of(parent, Some(1), &both)), [Some(1), Some(0)]);
+    assert_eq!([request_of(5, None, &both), request_of(5, Some(2), &both)], [Some(1), None]);
+    assert_eq!([0, 6].map(|parent| request_of(parent, None, &both)), [Some(0), None]);
+    assert_eq!(request_of(6, Some(1), &[Span { facts: both[1].facts, ..both[0] }]), None);
 }
 
 #[test]
@@ -57,7 +62,8 @@ fn without_a_header_one_request_must_stand_out() {
 fn every_span_is_placed_once_even_in_a_cycle() {
     let inner = |id, parent| sent(SpanKind::Internal, id, parent, None);
     let spans = [inner(3, 2), sent(SpanKind::Server, 1, 0, None), inner(2, 1), inner(8, 9), inner(9, 8)];
-    let placed = place(&spans, &[&captured(100, 110, 1)]).into_iter().map(|it| (it.span, it.request, it.depth));
+    let placed = place(&spans, &Captured::all_of([captured(100, 110, 1)].iter()));
+    let placed = placed.into_iter().map(|it| (it.span, it.request.map(|it| it.0), it.depth));
     assert_eq!(Vec::from_iter(placed), [(1, Some(0), 0), (2, Some(0), 1), (0, Some(0), 2), (3, None, 0), (4, None, 1)]);
 }
 
@@ -68,10 +74,11 @@ fn an_sdks_parents_confirm_or_refute_a_link_but_say_nothing_of_a_proxy() {
         .into_iter()
         .chain([(serving, 4, 0, Some(9)), (calling, 5, 4, None), (calling, 6, 99, None)]);
     let spans = Vec::from_iter(spans.map(|(kind, id, parent, port)| sent(kind, id, parent, port)));
-    let ([request, proxy], mut parentage) = ([1, 2].map(|port| captured(100, 110, port)), Parentage::default());
-    parentage.add(TraceId(7), &spans, &place(&spans, &[&request, &proxy]));
+    let request_and_proxy = [1, 2].map(|port| captured(100, 110, port));
+    let requests = Captured::all_of(request_and_proxy.iter());
+    let parentage = Parentage::new(&spans, &requests, &place(&spans, &requests));
     let made = |at, id| {
-        let mut call = captured(102, 108, 80);
+        let mut call = Span { kind: Kind::Client, ..captured(102, 108, 80) };
         call.facts.trace_context = TraceContext::new(Some(TraceId(7)), Some(SpanId(id)));
         parentage.made(at, &call)
     };

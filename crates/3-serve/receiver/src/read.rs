@@ -1,14 +1,15 @@
-//! Finds spans in the parcels.
+//! Finds spans in the parcels. A look-up gives what it could read, and says why if that may not be all.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use reqpath_catalog::Parcel;
-use reqpath_otlp::sdk::{Request, SdkSpan, SdkSpans};
+use reqpath_otlp::fit::Request;
+use reqpath_otlp::sdk::{Found, SdkSpan, SdkSpans};
 use reqpath_records::TraceId;
 use reqpath_segments::Bounds;
 use tokio::time::timeout;
@@ -22,6 +23,75 @@ const READ_WITHIN: Duration = Duration::from_secs(3);
 /// Of what one look-up finds, as when a client gives all its requests one id.
 const FOUND_BYTES_MAX: usize = 16 << 20;
 
+struct Lookup<'a> {
+    table: Table,
+    /// In order, and apart.
+    keys: Vec<RangeInclusive<u128>>,
+    is_wanted: &'a (dyn Fn(&[u8]) -> bool + Sync),
+    gathered: Mutex<Gathered>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    /// Each with its parcel's place among all.
+    entries: Vec<(usize, Entry)>,
+    bytes: usize,
+    lacks: Option<String>,
+}
+
+impl<'a> Lookup<'a> {
+    fn new(table: Table, mut keys: Vec<RangeInclusive<u128>>, is_wanted: &'a (dyn Fn(&[u8]) -> bool + Sync)) -> Self {
+        keys.sort_by_key(|keys| *keys.start());
+        keys.dedup_by(|next, keys| {
+            let overlaps = next.start() <= keys.end();
+            *keys = *keys.start()..=if overlaps { *keys.end().max(next.end()) } else { *keys.end() };
+            overlaps
+        });
+        Lookup { table, keys, is_wanted, gathered: Mutex::default() }
+    }
+
+    fn is_full(&self) -> bool {
+        self.gathered.lock().bytes > FOUND_BYTES_MAX
+    }
+
+    fn scan(&self, mut page: PageReader, place: usize) -> Result<(), String> {
+        while let Some(Header { key, bytes, .. }) = page.next_header().map_err(text)?
+            && let Some(keys) = self.keys.get(self.keys.partition_point(|keys| *keys.end() < key))
+        {
+            if !keys.contains(&key) {
+                continue;
+            }
+            let mut gathered = self.gathered.lock();
+            if gathered.bytes + bytes > FOUND_BYTES_MAX {
+                gathered.bytes += bytes;
+                return Err(format!("they take over {} MiB", FOUND_BYTES_MAX >> 20));
+            }
+            let value = page.value().map_err(text)?;
+            if (self.is_wanted)(&value) {
+                gathered.bytes += bytes;
+                gathered.entries.push((place, Entry { key, value }));
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&self, outcome: Result<(), String>) {
+        if let Err(cause) = outcome {
+            self.gathered.lock().lacks.get_or_insert(cause);
+        }
+    }
+
+    fn finish<T>(self, decode: impl FnOnce(&[Entry]) -> Result<Vec<T>, String>) -> Found<T> {
+        let Gathered { mut entries, lacks, .. } = self.gathered.into_inner();
+        entries.sort_by_key(|(place, _)| *place);
+        let (all, lacks) = match decode(&Vec::from_iter(entries.into_iter().map(|(_, entry)| entry))) {
+            Ok(all) => (all, lacks),
+            Err(cause) => (Vec::new(), Some(cause)),
+        };
+        Found { all, lacks: lacks.map(|cause| format!("spans from SDKs are out of reach: {cause}")) }
+    }
+}
+
 impl Receiver {
     async fn head(&self, parcel: &Parcel) -> Result<Arc<Head>, String> {
         if let Some(head) = self.heads.lock().get(&parcel.blob) {
@@ -33,57 +103,40 @@ impl Receiver {
         Ok(head)
     }
 
-    async fn read(&self, parcel: &Parcel, extent: std::ops::Range<u64>) -> Result<bytes::Bytes, String> {
+    async fn read(&self, parcel: &Parcel, extent: Range<u64>) -> Result<bytes::Bytes, String> {
         let blobs = self.blobs.with_class(reqpath_platform::Class::Live);
         blobs.read(parcel.blob, extent).await.map_err(text)
     }
 
-    /// `found_bytes` is shared by all reads of one look-up.
-    async fn find_in(
-        &self,
-        parcel: Parcel,
-        table: Table,
-        keys: &RangeInclusive<u128>,
-        found_bytes: &AtomicUsize,
-    ) -> Result<Vec<Entry>, String> {
-        let (head, mut found) = (self.head(&parcel).await?, Vec::new());
-        for extent in Vec::from_iter(extents(table(&head), keys)) {
-            let page = self.read(&parcel, extent).await?;
-            let mut reader = PageReader::new(&page, head.version).map_err(text)?;
-            while let Some(Header { key, bytes, .. }) =
-                reader.next_header().map_err(text)?.filter(|it| it.key <= *keys.end())
-            {
-                if key >= *keys.start() {
-                    if found_bytes.fetch_add(bytes, Relaxed) + bytes > FOUND_BYTES_MAX {
-                        return Err(format!("they take over {FOUND_BYTES_MAX} bytes"));
-                    }
-                    found.push(Entry { key, value: reader.value().map_err(text)? });
-                }
+    async fn find_in(&self, parcel: Parcel, place: usize, lookup: &Lookup<'_>) -> Result<(), String> {
+        let head = self.head(&parcel).await?;
+        let mut pages = Vec::from_iter(lookup.keys.iter().flat_map(|keys| extents((lookup.table)(&head), keys)));
+        pages.dedup();
+        for extent in pages {
+            if !lookup.is_full() {
+                let page = self.read(&parcel, extent).await?;
+                lookup.scan(PageReader::new(&page, head.version).map_err(text)?, place)?;
             }
         }
-        Ok(found)
+        Ok(())
     }
 
-    /// In the parcels that have spans which began in these times.
-    async fn find(
-        &self,
-        table: Table,
-        keys: RangeInclusive<u128>,
-        start_ns: RangeInclusive<i64>,
-    ) -> Result<Vec<Entry>, String> {
+    /// In the parcels that have a turn, the lowest first.
+    async fn find(&self, lookup: &Lookup<'_>, turn: impl Fn(&Parcel) -> Option<i64> + Sync) {
         let find = async {
             self.catalog.barrier().await.map_err(text)?;
-            let start_ns = Bounds { min: *start_ns.start(), max: *start_ns.end() };
-            let overlaps = |parcel: &&Parcel| parcel.start_ns.overlaps(start_ns);
-            let parcels =
-                self.catalog.read(|state| Vec::from_iter(state.parcels.all().iter().filter(overlaps).copied()));
-            let found_bytes = AtomicUsize::new(0);
-            let reads = stream::iter(parcels)
-                .map(|parcel| self.find_in(parcel, table, &keys, &found_bytes))
-                .buffered(READS_AT_ONCE);
-            reads.try_concat().await
+            let mut parcels = self.catalog.read(|state| {
+                let all = state.parcels.all().iter().enumerate();
+                Vec::from_iter(all.filter_map(|(place, parcel)| Some((turn(parcel)?, place, *parcel))))
+            });
+            parcels.sort_by_key(|&(turn, ..)| turn);
+            let read = async |(_, place, parcel)| lookup.note(self.find_in(parcel, place, lookup).await);
+            stream::iter(parcels).for_each_concurrent(READS_AT_ONCE, read).await;
+            Ok(())
         };
-        timeout(READ_WITHIN, find).await.map_err(|_| "reading them took too long")?
+        if !lookup.keys.is_empty() {
+            lookup.note(timeout(READ_WITHIN, find).await.unwrap_or_else(|_| Err("reading them took too long".into())));
+        }
     }
 }
 
@@ -105,13 +158,26 @@ impl SdkSpans for Receiver {
         self.catalog.read(|state| state.parcels.received > 0)
     }
 
-    async fn of_trace(&self, id: TraceId, start_ns: RangeInclusive<i64>) -> Result<Vec<SdkSpan>, String> {
-        spans_of(&self.find(|head| &head.traces, id.0..=id.0, start_ns).await?)
+    async fn of_traces(&self, ids: &[TraceId], near_ns: RangeInclusive<i64>) -> Found<SdkSpan> {
+        let lookup = Lookup::new(|head| &head.traces, ids.iter().map(|id| id.0..=id.0).collect(), &|_| true);
+        let distance_ns =
+            |Bounds { min, max }| min.saturating_sub(*near_ns.end()).max(near_ns.start().saturating_sub(max));
+        self.find(&lookup, |parcel| Some(distance_ns(parcel.start_ns).max(0))).await;
+        lookup.finish(spans_of)
     }
 
-    async fn first_requests(&self, start_ns: RangeInclusive<i64>) -> Result<Vec<Request>, String> {
-        let entries =
-            self.find(|head| &head.roots, root_key(*start_ns.start())..=root_key(*start_ns.end()), start_ns).await?;
-        entries.iter().map(|entry| postcard::from_bytes(&entry.value).map_err(text)).collect()
+    async fn first_requests(
+        &self,
+        starts_ns: &[RangeInclusive<i64>],
+        is_wanted: &(dyn for<'r> Fn(&'r Request) -> bool + Sync),
+    ) -> Found<Request> {
+        let keys = starts_ns.iter().map(|times| root_key(*times.start())..=root_key(*times.end()));
+        let is_wanted = |value: &[u8]| postcard::from_bytes(value).map_or(true, |request| is_wanted(&request));
+        let lookup = Lookup::new(|head| &head.roots, keys.collect(), &is_wanted);
+        let overlaps = |parcel: &Parcel, times: &RangeInclusive<i64>| {
+            parcel.start_ns.overlaps(Bounds { min: *times.start(), max: *times.end() })
+        };
+        self.find(&lookup, |parcel| starts_ns.iter().any(|times| overlaps(parcel, times)).then_some(0)).await;
+        lookup.finish(|entries| entries.iter().map(|entry| postcard::from_bytes(&entry.value).map_err(text)).collect())
     }
 }

@@ -8,10 +8,10 @@ use prost::encoding::{
 };
 use prost::{DecodeError, Message};
 use reqpath_access::otlp::BODY_BYTES_MAX;
+use reqpath_otlp::fit::Request;
 use reqpath_otlp::proto::common::v1::InstrumentationScope;
 use reqpath_otlp::proto::resource::v1::Resource;
 use reqpath_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData};
-use reqpath_otlp::sdk::Request;
 use reqpath_segments::Bounds;
 
 use crate::json::transcode;

@@ -9,6 +9,7 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use prost::Message;
+use reqpath_otlp::placement::make_ids_distinct;
 use reqpath_otlp::proto::resource::v1::Resource;
 use reqpath_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Status, TracesData};
 use reqpath_otlp::sdk::SdkSpan;
@@ -53,27 +54,35 @@ async fn find(sources: &Sources, keys: &HashKeys, id: &str) -> Result<Found, Pro
     let id = trace_id(id)?;
     let family = match sources.trace(id, keys).await {
         Err(absent) if absent.status == StatusCode::NOT_FOUND => {
-            let resource_spans = by_resource(sources.sent_by_sdks(id).await?);
-            let message = "No captured request is known to be this one.".into();
+            let mut sent = sources.sent_by_sdks(id).await?;
+            make_ids_distinct(&mut sent.all);
+            let (resource_spans, is_partial) = (by_resource(sent.all), sent.lacks.is_some());
+            let notes = ["No captured request is known to be this one.".into()].into_iter().chain(sent.lacks);
+            let message = Vec::from_iter(notes).join(" ");
             return if resource_spans.is_empty() {
                 Err(absent)
             } else {
-                Ok(Found::of(resource_spans, id, false, message))
+                Ok(Found::of(resource_spans, id, is_partial, message))
             };
         }
         trace => family_of(sources, trace?).await,
     };
     let (view, mut notes) = (family.view(), warnings(&family.traces[0]));
     notes.extend(view.parts_left_out.then(|| "Linked traces may be missing.".into()));
-    let placed = sources.placed_in(&family.traces).await.map_err(|problem| notes.push(problem.error));
-    let is_partial = view.parts_left_out || !family.traces[0].is_complete() || placed.is_err();
-    let placed = placed.unwrap_or_default();
-    let id = view.propagated_id.or(placed.spans.first().map(|(span, ..)| span.request().trace)).unwrap_or(view.id);
+    let placed = sources.placed_in(&family.traces, id).await;
+    notes.extend(placed.lacks.clone());
+    let is_partial = view.parts_left_out || !family.traces[0].is_complete() || placed.lacks.is_some();
+    let mut sent = placed.spans.iter().map(|(span, ..)| span.trace());
+    let id = sent.clone().find(|&it| it == id).or(view.propagated_id).or(sent.next()).unwrap_or(view.id);
     Ok(Found::of(one_tree(&family.traces, &view, placed), id, is_partial, notes.join(" ")))
 }
 
 /// An SDK's span of a request goes under the captured one, and a captured call under the SDK's span that it was sent in.
 fn one_tree(traces: &[Trace], view: &TraceView, Placed { spans: placed, .. }: Placed) -> Vec<ResourceSpans> {
+    let (mut spans, places): (Vec<_>, Vec<_>) =
+        placed.into_iter().map(|(span, request, depth)| (span, (request, depth))).unzip();
+    make_ids_distinct(&mut spans);
+    let placed = Vec::from_iter(spans.into_iter().zip(places).map(|(span, (request, depth))| (span, request, depth)));
     let sent = FxHashMap::from_iter(placed.iter().map(|(span, request, _)| (span.id(), *request)));
     let captured = traces.iter().flat_map(|trace| &trace.spans).map(|placed| &placed.span);
     let senders = FxHashMap::from_iter(captured.filter_map(|it| Some((it.id, it.facts.trace_context.span()?))));

@@ -57,7 +57,7 @@ impl Sources {
         if !self.has_sdk_spans() || (!keys.is_empty() && self.has_any(keys, unread).await?) {
             return Ok(None);
         }
-        let spans = self.sent_by_sdks(id).await?;
+        let spans = self.sent_by_sdks(id).await?.all;
         match self.trace_served_by(&spans).await? {
             None if !spans.is_empty() => Err(Problem::not_found(format!(
                 "SDKs sent {} of trace {id}, but no stored request is known to be theirs. They are at /tempo/api/v2/traces/{id}",

@@ -42,13 +42,11 @@ impl Family {
 }
 
 impl Sources {
-    async fn view(&self, asked: Trace) -> TraceView {
+    /// It was asked for by this id, which may be an SDK's.
+    async fn view(&self, asked: Trace, id: TraceId) -> TraceView {
         let (family, blame) = tokio::join!(family_of(self, asked.clone()), self.blame(&asked));
         let mut view = family.view();
-        match self.placed_in(&family.traces).await {
-            Ok(placed) => view.add_sdk_spans(&placed),
-            Err(problem) => view.sdk_spans_left_out = Some(problem.error),
-        }
+        view.add_sdk_spans(&self.placed_in(&family.traces, id).await);
         let catalog = self.health().ok().and_then(|health| health.catalog());
         if let Some(template) = catalog.and_then(|catalog| catalog.read(|state| state.settings.logs_link.clone())) {
             view.add_links_to_logs(&template);
@@ -144,7 +142,7 @@ pub(super) async fn tree(
     Path(id): Path<TraceId>,
     _: Query<Nothing>,
 ) -> Answer<TraceView> {
-    Ok(Json(sources.view(sources.trace(id, &keys).await?).await))
+    Ok(Json(sources.view(sources.trace(id, &keys).await?, id).await))
 }
 
 /// The tree of the trace that holds one of a trace's runner-up parents
@@ -166,7 +164,8 @@ pub(super) async fn runner_up(
         || Problem::not_found(format!("no stored trace holds span {span}: it may still be open, or have expired"));
     let holder = holder.ok_or_else(missing)?;
     question::charge_patiently(shown_bytes(&holder)).await?;
-    Ok(Json(sources.view(holder).await))
+    let id = holder.id;
+    Ok(Json(sources.view(holder, id).await))
 }
 
 /// Follows `caused_by` and messages both ways, the nearest traces first. What cannot be had is left out, and the view says so.

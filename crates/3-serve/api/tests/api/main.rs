@@ -24,6 +24,7 @@ mod reach;
 mod releases;
 mod route;
 mod scene;
+mod sdks;
 mod shares;
 mod small_node;
 mod status;

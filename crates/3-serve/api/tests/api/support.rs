@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use axum::Router;
-use reqpath_api::{Client, Health, Measure, MeasureKind};
+use reqpath_api::{Client, Health, Measure, MeasureKind, SdkSpans};
 use reqpath_records::reports::{ClockReport, GapQuantiles, InstanceReport, PlanReport, StepReport};
 use reqpath_records::status::{AgentState, AgentStatus, Status};
 use reqpath_records::{Instance, MILLISECOND_NS, Name, SECOND_NS, Stuck, Trace, TraceLine};
@@ -78,6 +78,7 @@ pub struct Cluster {
     pub unaccounted_hosts: Vec<Name>,
     /// By service.
     pub stuck: Vec<(&'static str, Stuck)>,
+    pub sent: crate::sdks::Sent,
 }
 
 #[async_trait]
@@ -153,6 +154,10 @@ impl Health for Cluster {
 
     fn kept_since_ns(&self) -> [Option<i64>; 2] {
         [self.kept_since_ns, self.kept_since_ns.filter(|_| !self.has_only_thinned)]
+    }
+
+    fn sdk_spans(&self) -> Option<&dyn SdkSpans> {
+        Some(&self.sent)
     }
 
     fn measures(&self) -> Vec<Measure> {
