@@ -157,6 +157,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Who decides that a blob has enough copies](who-decides-what-is-durable.md)
 - [Staying inside a limit of memory](memory-limit.md)
 - [A backlog that does not fit in memory](split-periods.md)
+- [A backlog that does not fit on the disks](room-for-a-backlog.md)
 - [Founding by an order, and trusting a disk](founding.md)
 - [Backing up a running cluster](backup.md)
 - [Upgrading one node at a time](rolling-upgrade.md)

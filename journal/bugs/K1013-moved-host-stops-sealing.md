@@ -12,6 +12,8 @@ And a worker that got a host back before it had heard the owner between told nob
 
 **Fix.** All progress bears its owner's tenure, and one of an earlier tenure is passed over. That replaces the rule about cohorts. A worker speaks only for hosts that its own linkers have told of.
 
+What waited meanwhile was copied into every checkpoint. That now [has a limit](../room-for-a-backlog.md#what-a-checkpoint-copies), which `only_so_many_spans_that_wait_are_copied_into_checkpoints` tests.
+
 **Tried and not kept.** Putting no host that is over 14 s behind into a cohort ended the standstill, and left the race for every nearer host. Moving no host in a backlog leaves a slow node its hosts.
 
 **Cost.** One to three bytes in each host's news.

@@ -334,6 +334,16 @@ impl Health for NodeHealth {
                 "Times that a host's open requests were split, since this node's memory was nearly used up",
                 &self.pipeline.early_flushes().into(),
             ),
+            gauge(
+                "ingest_log_bytes",
+                "The size of one copy of the log objects, receipts and checkpoints on the nodes' disks",
+                self.catalog.read(State::log_bytes),
+            ),
+            gauge(
+                "ingest_short_of_room",
+                "1 while agents keep their backlogs, since the disks have no room to seal more",
+                self.catalog.read(State::is_short_of_room).into(),
+            ),
             gauge("assembling_spans", "Spans in this node's assembler", assembling),
             gauge("sealing_spans", "Spans in traces that wait for this node's next commit", sealing),
             gauge("view", "The number of the view, which rises whenever a node gets or loses a lease", view),

@@ -67,6 +67,7 @@ impl Parcel {
         let limit_ns = standing.map_or(state.roster.linked_ns(), |it| it.linked_ns) + AHEAD_OF_HORIZON_NS_MAX;
         let limit_ns = if state.live_window().is_some() { i64::MAX } else { limit_ns };
         let limit_ns = state.takes_until_ns(owner).map_or(limit_ns, |until_ns| until_ns.min(limit_ns));
+        let limit_ns = limit_ns.min(state.has_room_until_ns(&shipment));
         let part = (Backlog::key(shipment.host), shipment.position.is_some_and(|it| it.overtaken.is_some()));
         let cut_ns_max =
             match standing.is_some_and(|it| it.throttled.contains(&shipment.host) || it.main.held.contains(&part)) {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use reqpath_blobs::BUCKET;
-use reqpath_catalog::{Command, HEARTBEAT_INTERVAL, Heartbeat, Join, LEVEL, ProposeError, Rejection, Standing};
+use reqpath_catalog::{
+    Command, HEARTBEAT_INTERVAL, Heartbeat, Join, LEVEL, ProposeError, Rejection, SHORT_LEAD_NS, Standing,
+};
 use reqpath_platform::{NodeId, Pressure, PressureGauge, StealGauge};
-use reqpath_records::SECOND_NS;
 use tokio::time::Instant;
 
 use crate::Context;
@@ -15,8 +16,6 @@ use crate::exchange::Exchange;
 use crate::pipeline::{Assembled, CurrentLease, Lease, Pipeline};
 
 const PROBE_LIMIT: Duration = Duration::from_millis(400);
-/// Copies of log objects go before fragments, so on full links a long lead of the agents would starve the sealing.
-const CONGESTED_LEAD_NS: i64 = 3 * SECOND_NS;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 /// Waiting spans leave together, and gather at their roots' worker. So it must have room for several times its own.
 const FREE_BYTES_PER_WAITING_SPAN: u64 = 1536;
@@ -61,7 +60,7 @@ impl Load {
             }
             pressure => pressure,
         };
-        Standing { busy_percent, stolen_percent, memory, ..Standing::default() }
+        Standing { busy_percent, stolen_percent, memory, room_bytes: context.blobs.room_bytes(), ..Standing::default() }
     }
 }
 
@@ -104,7 +103,8 @@ fn standing(Lease { main, live_pipeline }: &Lease, load: Standing) -> Standing {
     let (exchange, is_filling) = (&main.context.exchange, main.context.exchange.is_filling());
     let takes_until_ns = match is_filling && main.sealing.is_backed_up() {
         true => Some(slowest_ns),
-        false => exchange.is_congested().then_some(slowest_ns + CONGESTED_LEAD_NS),
+        // Copies of log objects go before fragments, so a long lead of the agents would starve the sealing.
+        false => exchange.is_congested().then_some(slowest_ns + SHORT_LEAD_NS),
     };
     let flow = main.flow.lock();
     let (throttled, pacing) = (flow.throttled.clone(), flow.pacing.clone());

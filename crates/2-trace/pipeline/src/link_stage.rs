@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use reqpath_catalog::{Backlog, HostPartition, Pacing};
+use reqpath_catalog::{Backlog, HostPartition, Pacing, State};
 use reqpath_platform::Pressure;
 use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
 use tokio::time::{Instant, timeout};
@@ -24,7 +24,7 @@ use crate::host_states::Stored;
 use crate::linking::announce::{Announcement, WORKER_SPANS_MAX};
 use crate::linking::credit::{Credit, Grant, WINDOW_NS};
 use crate::linking::job::{self, Done, Job};
-use crate::linking::{Host, HostStates, Moment, Retelling, backlog, horizon, ready_to_leave, skips};
+use crate::linking::{Host, HostStates, Moment, Retelling, backlog, horizon, ready_to_leave, skips, survivors};
 use crate::pace::Hurry;
 use crate::pipeline::{Input, Pipeline};
 
@@ -178,6 +178,7 @@ fn moment(pipeline: &Pipeline, others: &Others) -> Moment {
         is_overloaded: others.is_overloaded,
         is_fleet_cut_off: others.is_fleet_cut_off,
         is_short_of_memory,
+        is_short_of_room: catalog.read(State::is_short_of_room),
         memory: pipeline.context.platform.machine.memory(),
         reach_ns_max: others.reach_ns_max,
     }
@@ -237,6 +238,7 @@ fn choose(
     let is_leaving = |host| !leaving.is_empty() && leaving.contains(&HostPartition::of(host));
     let spans_per_s: f32 = hosts.values().map(|host_state| host_state.work.pace.spans_per_s()).sum();
     let task_spans = (spans_per_s as u64 / 10).clamp(TASK_SPANS.0, TASK_SPANS.1);
+    let mut survivors_room = survivors::room(hosts.values(), now);
     let due = hosts.iter_mut().filter(|(host, host_state)| host_state.is_due(grant, workers, is_leaving(**host)));
     let mut due: Vec<(&Name, &mut Host)> = due.collect();
     // A host that the horizon has passed through its own fault gets the threads that the others leave. But an agent that is
@@ -273,6 +275,7 @@ fn choose(
             }
         }
         let mut job = host_state.begin(host, grant, skips_ns, workers, is_leaving(host));
+        host_state.fit_survivors(&mut job.old_batches, &mut survivors_room);
         job.effort = job.effort.min(effort_max);
         job.linker.spares = pipeline.spares.clone().map(|spares| (host, spares));
         (spans, *taken) = (spans + job.spans(), *taken + job.spans());

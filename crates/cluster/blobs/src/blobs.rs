@@ -90,6 +90,7 @@ impl DiskSpace {
 pub struct Blobs {
     node: Arc<Node>,
     class: Class,
+    claim: Claim,
     _upkeep: Arc<JoinSet<()>>,
 }
 
@@ -98,12 +99,17 @@ impl Blobs {
     pub async fn start(platform: Platform, registry: Arc<dyn Registry>, config: BlobsConfig) -> io::Result<Blobs> {
         let node = Arc::new(Node::open(platform, registry, config).await?);
         node.platform.network.serve(Service::Blobs, Arc::new(Server(Arc::downgrade(&node))));
-        Ok(Blobs { _upkeep: Arc::new(upkeep::start(&node)), node, class: Class::Live })
+        Ok(Blobs { _upkeep: Arc::new(upkeep::start(&node)), node, class: Class::Live, claim: Claim::Usual })
     }
 
     /// A handle whose reads and writes travel in this class. At first they are `Live`.
     pub fn with_class(&self, class: Class) -> Blobs {
         Blobs { class, ..self.clone() }
+    }
+
+    /// A handle whose [`put`](Self::put) and [`put_in`](Self::put_in) may take this much of a disk.
+    pub fn with_claim(&self, claim: Claim) -> Blobs {
+        Blobs { claim, ..self.clone() }
     }
 
     /// For all on this node who choose among its peers.
@@ -114,12 +120,12 @@ impl Blobs {
     /// Writes the parts as one blob to three nodes, and returns once two have synced it (one, in a cluster of one),
     /// in different zones unless the catalog has all others out. The catalog must then admit it within two minutes.
     pub async fn put(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
-        self.node.put(self.class, Claim::Usual, Until::Quorum, parts).await
+        self.node.put(self.class, self.claim, Until::Quorum, parts).await
     }
 
     /// Like `put`. A part that names its host may travel as changes from that host's last, which needs feature level 5.
     pub async fn put_in(&self, series: Series, parts: Vec<Part>) -> Result<NewBlob, BlobError> {
-        self.node.put_in(self.class, series, parts).await
+        self.node.put_in(self.class, self.claim, series, parts).await
     }
 
     /// Like `put`, for a blob that replaces others. It waits for its last copy too, or a node would give up old
@@ -182,6 +188,12 @@ impl Blobs {
     /// The nodes with a sound copy, by this node's table, whether or not they are up.
     pub fn holders(&self, id: BlobId) -> Vec<NodeId> {
         self.node.table(|table| table.holders(id))
+    }
+
+    /// What new blobs could take of this node's disk at its last write. `None` if they go to an S3-compatible store.
+    pub fn room_bytes(&self) -> Option<u64> {
+        let uses_bucket = self.node.bucket.is_some() && self.node.registry.is_store_shared();
+        self.node.local_store.room_bytes.lock().filter(|_| !uses_bucket)
     }
 
     pub async fn space(&self) -> io::Result<DiskSpace> {

@@ -31,6 +31,7 @@ pub use blobs::{BLOB_BYTES_MAX, BlobError, Blobs, BlobsConfig, DiskSpace};
 pub use bucket::{BUCKET, S3Config};
 pub use id::{BlobId, NewBlob};
 pub use leases::{LEASE_TERM, LeaseStep};
+pub use local_store::Claim;
 pub use registry::{Peer, Registry};
 pub use series::{Part, Series};
 pub use table::{AdmitError, BlobCommand, BlobTable, COPIES, lacks_takers};

@@ -29,16 +29,20 @@ pub(crate) const FULL: &str = "the disk is full, but for its reserve";
 
 /// How much of the disk a write may take.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) enum Claim {
+pub enum Claim {
     #[default]
     Usual,
-    /// The blob replaces larger ones, so it may take half of the reserve. A full disk could not free itself otherwise.
+    /// From feature level 6. A backlog cannot be sealed without the blob, so it may take a quarter of the reserve.
+    Awaited,
+    /// The blob lets others go, so it may take half of the reserve. A full disk could not free itself otherwise.
     Freeing,
 }
 
 pub(crate) struct LocalStore {
     disk: Arc<dyn Disk>,
     reserve_bytes: u64,
+    /// What usual blobs could still take when the disk was last asked, as it is for every write.
+    pub room_bytes: Mutex<Option<u64>>,
     /// A copy is listed only once it is synced.
     pub copies: Mutex<BTreeMap<BlobId, Copy>>,
     /// When the disk last failed a write, had no room for it, or was found to hang. One that is merely busy refuses none.
@@ -83,8 +87,8 @@ impl LocalStore {
         };
         let copies = Mutex::new(disk.list(FOLDER).await?.into_iter().filter_map(found).collect());
         let (writes, reads) = (Semaphore::new(WRITES_AT_ONCE), Semaphore::new(READS_AT_ONCE));
-        let (refused_at, written_at, writing_bytes) = (Mutex::default(), Instant::now().into(), AtomicU64::new(0));
-        Ok(LocalStore { disk, reserve_bytes, copies, refused_at, written_at, writes, writing_bytes, reads })
+        let ((room_bytes, refused_at, writing_bytes), written_at) = (Default::default(), Instant::now().into());
+        Ok(LocalStore { disk, reserve_bytes, room_bytes, copies, refused_at, written_at, writes, writing_bytes, reads })
     }
 
     pub fn blob_bytes(&self, id: BlobId) -> Option<u64> {
@@ -99,8 +103,10 @@ impl LocalStore {
     pub async fn space(&self, claim: Claim) -> io::Result<(u64, u64)> {
         let (free, total) = self.disk.space().await?;
         let reserve_bytes = self.reserve_bytes.min(total / 10).max(RESERVE_BYTES_MIN);
+        *self.room_bytes.lock() = Some(free.saturating_sub(reserve_bytes));
         let kept_bytes = match claim {
             Claim::Usual => reserve_bytes,
+            Claim::Awaited => reserve_bytes / 4 * 3,
             Claim::Freeing => reserve_bytes / 2,
         };
         Ok((free.saturating_sub(kept_bytes), total))

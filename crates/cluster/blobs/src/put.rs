@@ -56,12 +56,13 @@ impl Node {
     pub async fn put_in(
         self: &Arc<Self>,
         class: Class,
+        claim: Claim,
         series: Series,
         parts: Vec<Part>,
     ) -> Result<NewBlob, BlobError> {
         let id = self.take_id(parts.iter().map(|(_, part)| part.len() as u64).sum(), Some(series)).await?;
         let (outline, parts) = (self.outline(series, id, &parts), parts.into_iter().map(|(_, part)| part).collect());
-        self.put_as(id, class, Claim::Usual, Until::Quorum, parts, Some(outline)).await
+        self.put_as(id, class, claim, Until::Quorum, parts, Some(outline)).await
     }
 
     pub async fn put_as(

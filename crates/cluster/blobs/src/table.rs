@@ -265,7 +265,7 @@ impl BlobTable {
     }
 
     /// Of one copy of the blobs that are not in an S3-compatible store.
-    pub(crate) fn bytes_on_nodes(&self) -> u64 {
+    pub fn bytes_on_nodes(&self) -> u64 {
         self.blobs.groups().filter(|(copies, _)| !copies.has_copy_on(BUCKET)).map(|(_, sum)| sum.bytes).sum()
     }
 

@@ -144,6 +144,9 @@ pub struct Standing {
     pub is_filling: bool,
     #[serde(default)]
     pub memory: Pressure,
+    /// What new blobs may still take of its node's disk, if they go there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub room_bytes: Option<u64>,
     /// The hosts whose agents should keep their batches for now.
     pub throttled: Vec<Name>,
     /// The credit of all its agents: they should keep the batches that were cut after this.
@@ -225,6 +228,10 @@ pub struct Progress {
     /// In order: the host partitions of whose spans it holds the only copy. `None` stands for all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds_spans_of: Option<Vec<HostPartition>>,
+    /// From level 6, while the disks are short of room. In order: later stretches of the ingest log that it does not
+    /// need either.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<Range<u64>>,
 }
 
 /// A blob in the form of a checkpoint, with the state of hosts that have long been silent. Many checkpoints share it.

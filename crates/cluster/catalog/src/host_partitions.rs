@@ -63,7 +63,7 @@ pub struct Resume {
     #[serde(rename = "packs_position")]
     pub log_objects_position: u64,
     pub receipts_position: u64,
-    oldest_position: u64,
+    pub(crate) oldest_position: u64,
     /// The workers to which the entries since then are addressed.
     pub readers: Vec<WorkerId>,
     /// The log objects and the traces have every span that the checkpoint has.

@@ -15,7 +15,7 @@ use crate::Moment;
 pub struct IngestLog {
     first_position: u64,
     entries: VecDeque<Arc<IngestLogEntry>>,
-    /// Each with the end of the ingest log at that time. Nothing needs the blob once the ingest log begins there.
+    /// Also those that were cut out. Each with the end of the ingest log at that time. Nothing needs the blob once the ingest log begins there.
     written_off: BTreeMap<BlobId, u64>,
 }
 
@@ -96,6 +96,16 @@ impl IngestLog {
 
     pub(crate) fn write_off(&mut self, blob: BlobId) {
         self.written_off.insert(blob, self.end());
+    }
+
+    /// Returns the blobs of these entries that it still had. Only whoever replaces a lost checkpoint reads there again,
+    /// and does without them as if they were written off.
+    pub(crate) fn cut_out(&mut self, positions: Range<u64>) -> Vec<BlobId> {
+        let positions = positions.start.max(self.first_position)..positions.end;
+        let blobs = positions.filter_map(|position| Some(self.get(position)?.item.head()?.0));
+        let blobs = Vec::from_iter(blobs.filter(|&blob| !self.is_written_off(blob)));
+        blobs.iter().for_each(|&blob| self.write_off(blob));
+        blobs
     }
 
     pub(crate) fn push(&mut self, item: IngestLogItem, at: Moment) {

@@ -20,6 +20,8 @@ const LEVEL_START_NS_MAX: i64 = 5 * SECOND_NS / 4;
 const SKIPS_KEPT: usize = 3;
 /// A host that the horizon has passed by more fell silent by itself.
 const SILENT_TOGETHER_NS: i64 = 5 * SECOND_NS;
+/// How far ahead of the linking agents may ship while links or disks are short of room. It keeps the horizon moving.
+pub const SHORT_LEAD_NS: i64 = 3 * SECOND_NS;
 /// A fleet that is in touch ships more often.
 const UNSHIPPED_NS_MIN: i64 = 2 * SECOND_NS;
 

@@ -24,7 +24,7 @@ mod saved;
 mod unsure_calls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::DerefMut;
+use std::ops::{DerefMut, Range};
 
 use reqpath_catalog::{Arrival, HostPartition, IngestLogEntry, IngestLogItem, Moment, QuietStream, State, add_intake};
 use reqpath_records::status::Ledger;
@@ -50,6 +50,8 @@ const HEARD_WITHIN_NS: i64 = 3 * SECOND_NS;
 const QUIET_AFTER_NS: i64 = SECOND_NS;
 pub(crate) const FORGOTTEN_AFTER_NS: i64 = 30 * 24 * 3600 * SECOND_NS;
 const RECEIPTS_COUNTED: usize = 4096;
+/// Each goes into the catalog's log.
+const GAPS_MAX: usize = 256;
 
 /// A host state, and whatever its owner keeps beside it in memory.
 pub(crate) trait Holder: Default + From<HostState> + DerefMut<Target = HostState> {}
@@ -246,17 +248,34 @@ impl<H: Holder> HostStates<H> {
         self.receipts.iter().rev().take_while(|&&(at, _)| at >= position).map(|&(_, spans)| spans).sum()
     }
 
-    /// From where the ingest log must be kept. Should their checkpoint be lost, a host's last arrival tells how far its
-    /// stream had come, until it has fallen quiet and the catalog is told.
+    /// From where the ingest log must be kept.
     pub fn oldest_position(&self, now: Moment) -> u64 {
+        self.needed_positions(now).fold(self.receipts_position, u64::min)
+    }
+
+    /// The longest stretches after that which need not be, in order.
+    pub fn gaps(&self, now: Moment) -> Vec<Range<u64>> {
+        let earlier = self.needed_positions(now).filter(|&position| position < self.receipts_position);
+        let needed = BTreeSet::from_iter(earlier.chain([self.receipts_position]));
+        let between = needed.iter().zip(needed.iter().skip(1)).map(|(&before, &after)| before + 1..after);
+        let mut gaps = Vec::from_iter(between.filter(|gap| !gap.is_empty()));
+        gaps.sort_by_key(|gap| std::cmp::Reverse(gap.end - gap.start));
+        gaps.truncate(GAPS_MAX);
+        gaps.sort_by_key(|gap| gap.start);
+        gaps
+    }
+
+    /// Should their checkpoint be lost, a host's last arrival tells how far its stream had come, until it has fallen
+    /// quiet and the catalog is told.
+    fn needed_positions(&self, now: Moment) -> impl Iterator<Item = u64> {
         // A batch that went ahead of a backlog is earlier in the ingest log than those before it in the host state.
         let batches = self.hosts.values().flat_map(|host_state| host_state.batches()).map(|batch| batch.position);
         let arrivals = self
             .hosts
             .values()
-            .filter(|host_state| !host_state.is_quiet(now))
+            .filter(move |host_state| !host_state.is_quiet(now))
             .filter_map(|host_state| host_state.heard_position);
-        batches.chain(arrivals).fold(self.receipts_position, u64::min)
+        batches.chain(arrivals)
     }
 
     /// What the catalog does not know of the streams that have fallen quiet.

@@ -230,3 +230,20 @@ fn a_capture_that_is_far_behind_is_overdue_from_its_spans_time_and_not_from_thei
     host_state.watermark_ns = host_state.unlinked.back().unwrap().cut_ns - 30 * SECOND_NS;
     assert_eq!(host_state.overdue(NOW_NS).map(|period| period.from_ns), Some(70 * SECOND_NS));
 }
+
+#[test]
+fn only_so_many_spans_that_wait_are_copied_into_checkpoints() {
+    let copied = |now: Moment| {
+        let mut hosts = [(); 3].map(|()| with_backlog());
+        for index in 0..hosts.len() {
+            let (mut room, host) = (survivors::room(hosts.iter(), now), &mut hosts[index]);
+            host.linked = std::mem::take(&mut host.unlinked);
+            let mut job = host.begin("a".into(), &grant(now), &[], &WorkerIds::default(), false);
+            host.fit_survivors(&mut job.old_batches, &mut room);
+            host.linked.drain(..job.old_batches.len());
+        }
+        hosts.map(|host| 1000 * (300 - host.linked.len()))
+    };
+    assert_eq!(copied(at(NOW_NS)), [200_000, 0, 0]);
+    assert_eq!(copied(Moment { is_short_of_room: true, ..at(NOW_NS) }), [300_000; 3], "or the disks would stay full");
+}

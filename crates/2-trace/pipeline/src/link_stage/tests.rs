@@ -62,6 +62,7 @@ pub(super) fn at(time_ns: i64) -> Moment {
         time_ns,
         is_fleet_cut_off: false,
         is_short_of_memory: false,
+        is_short_of_room: false,
         memory: reqpath_platform::Memory::UNLIMITED,
         read_at: reqpath_catalog::Moment { time_ns, uptime_ns: time_ns },
         horizon_ns: time_ns,

@@ -43,8 +43,8 @@ const SKIP_NS: (i64, i64) = (2 * SECOND_NS, 6250 * MILLISECOND_NS);
 const SKIP_AHEAD_NS_MAX: i64 = 4 * SECOND_NS;
 /// A live pipeline that has stood still for this long is begun afresh, however little it has done.
 const STALLED_NS_MAX: i64 = 6 * SECOND_NS;
-/// A second pipeline holds as much memory as the first. Once that has been too much, the backlog pipeline is alone for
-/// this long.
+/// A second pipeline holds as much memory as the first, and frees no log object. Once memory or the disks have run short,
+/// the backlog pipeline is alone for this long.
 const ONE_PIPELINE_NS: i64 = 15 * SECOND_NS;
 
 #[derive(Default)]
@@ -65,7 +65,7 @@ impl LiveWindows {
     /// A live window has no use for the present of an agent that began to ship it ahead later, so it goes by the last
     /// of those.
     pub fn order(&mut self, state: &State) -> Option<LiveWindowOrder> {
-        if state.memory_pressure() >= Pressure::Critical {
+        if state.memory_pressure() >= Pressure::Critical || state.is_short_of_room() {
             *self =
                 LiveWindows { one_pipeline_until_ns: state.now.uptime_ns + ONE_PIPELINE_NS, ..LiveWindows::default() };
         }

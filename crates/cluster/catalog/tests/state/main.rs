@@ -4,6 +4,7 @@ mod budget;
 mod first_tables;
 mod hosts;
 mod live_windows;
+mod log_room;
 mod parcels;
 mod releases;
 mod rig;

@@ -129,12 +129,16 @@ impl Rig {
 
     /// Hands over all that has an heir. Returns the blob.
     pub fn checkpoint(&mut self, node: u64, keeps: Vec<HostPartition>) -> BlobId {
+        self.checkpoint_with(node, keeps, |_| {})
+    }
+
+    pub fn checkpoint_with(&mut self, node: u64, keeps: Vec<HostPartition>, adjust: impl Fn(&mut Progress)) -> BlobId {
         let (worker_id, end, blob) = (self.worker_id(node).unwrap(), self.state.ingest_log.end(), self.blob());
         let owned = Vec::from_iter(self.state.host_partitions.iter().filter(|(_, holding)| holding.owner == worker_id));
         let cost = |host_partition| {
             self.costs.iter().find(|&&(host, _)| HostPartition::of(host.into()) == host_partition).map(|it| it.1)
         };
-        let progress = Progress {
+        let mut progress = Progress {
             log_objects_position: end,
             receipts_position: end,
             oldest_position: end,
@@ -145,6 +149,7 @@ impl Rig {
             handed_over: owned.iter().filter(|(_, holding)| holding.heir.is_some()).map(|it| it.0).collect(),
             ..Progress::default()
         };
+        adjust(&mut progress);
         self.apply(Command::Checkpoint { worker_id, number: self.at.index, blob: blob.clone(), progress, keeps })
             .unwrap();
         blob.id

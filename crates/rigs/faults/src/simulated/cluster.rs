@@ -249,6 +249,11 @@ impl Server {
         self.dials.lock().memory = Some(memory);
     }
 
+    /// From now on its disk offers only this much to blobs.
+    pub fn shrink_disk(&self, room_bytes: u64) {
+        self.dials.lock().disk_room_bytes = Some(room_bytes);
+    }
+
     /// From now on its machine says that this share of its time is stolen. Its capacity must be limited to match.
     pub fn report_steal(&self, share: f64) {
         self.dials.lock().steal = Some((tokio::time::Instant::now(), share));

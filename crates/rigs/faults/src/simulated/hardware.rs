@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::traffic::Meter;
 
 pub(super) const BLOB_FOLDER: &str = "blobs/";
+/// What blobs leave free on a small disk.
+const RESERVE_BYTES: u64 = 256 << 20;
 
 /// What outlasts a process.
 #[derive(Default)]
@@ -33,6 +35,8 @@ pub(super) struct Dials {
     pub linking_until: Option<Instant>,
     /// All but its most urgent calls to this address are held for that long, as on one stalled connection.
     pub stall: Option<(String, Duration)>,
+    /// What its disk offers to blobs beyond their reserve, if it is small.
+    pub disk_room_bytes: Option<u64>,
     pub blob_bytes_written: u64,
     pub blob_bytes_per_second: Option<f64>,
     pub disk_busy_until: Option<Instant>,
@@ -197,7 +201,10 @@ impl Disk for Hardware {
     }
 
     async fn space(&self) -> io::Result<(u64, u64)> {
-        let (free, total) = self.inner.disk.space().await?;
-        Ok((if self.dials.lock().is_at_reserve { 0 } else { free }, total))
+        let (free_bytes, total_bytes) = self.inner.disk.space().await?;
+        let free_bytes = if self.dials.lock().is_at_reserve { 0 } else { free_bytes };
+        let Some(room_bytes) = self.dials.lock().disk_room_bytes else { return Ok((free_bytes, total_bytes)) };
+        let blob_bytes: u64 = self.inner.disk.list(BLOB_FOLDER).await?.iter().map(|(_, bytes)| bytes).sum();
+        Ok((free_bytes.min((RESERVE_BYTES + room_bytes).saturating_sub(blob_bytes)), RESERVE_BYTES + room_bytes))
     }
 }
