@@ -156,6 +156,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [Two sites, a witness, and long ways that lose packets](two-sites.md)
 - [Who decides that a blob has enough copies](who-decides-what-is-durable.md)
 - [Staying inside a limit of memory](memory-limit.md)
+- [A move rewinds nothing, and ends no live window](cheap-moves.md)
 - [A backlog that does not fit in memory](split-periods.md)
 - [A backlog that does not fit on the disks](room-for-a-backlog.md)
 - [Founding by an order, and trusting a disk](founding.md)

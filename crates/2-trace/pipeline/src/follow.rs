@@ -105,6 +105,7 @@ impl Follower {
             (host_states.view, host_states.receipts_position, host_states.leaving.clone())
         };
         let from = self.adopted.iter().map(|(adopted, _)| adopted.receipts_position).fold(position, u64::min);
+        let started = self.live_window();
         context.catalog.read(|state| {
             state.roster.worker_of(context.node, context.incarnation()).filter(|now| now == worker_id)?;
             let (view, changes) = (state.roster.view(), state.host_partitions.changes());
@@ -119,10 +120,7 @@ impl Follower {
                 .filter(|it| it.owner != *worker_id);
             let workers = || state.roster.workers().map(|(worker_id, worker)| (worker_id, worker.clone())).collect();
             let owned = state.host_partitions.iter().filter(|(_, holding)| holding.owner == *worker_id);
-            let (live_window, live_pipeline) = (
-                state.live_window(),
-                self.live_pipeline.as_ref().and_then(|live_pipeline| live_pipeline.pipeline.live_window),
-            );
+            let live_window = state.live_window();
             let reading = state.ingest_log.since(from).context("the ingest log has moved on").map(|entries| Reading {
                 view: (view.number != known_view).then(|| (view.clone(), workers(), state.roster.view_position())),
                 owned: (changes != self.changes)
@@ -132,7 +130,7 @@ impl Follower {
                 now: state.now(),
                 linked_ns: state.roster.linked_ns(),
                 live_window,
-                live_view: (live_window.is_some() && live_window != live_pipeline)
+                live_view: (live_window.is_some() && live_window != started)
                     .then(|| (view.clone(), workers(), state.ingest_log.end())),
                 givers_ns,
                 handed_over_at: handed_over.map(|holding| holding.since_position).min(),
@@ -163,19 +161,26 @@ impl Follower {
             tracing::info!(view = view.number, workers = workers.len(), hosts = host_states.hosts.len(), "new view");
             main.link_now.notify_one();
         }
-        let changes_pipelines = reading.live_window
-            != self.live_pipeline.as_ref().and_then(|live_pipeline| live_pipeline.pipeline.live_window);
+        let changes_pipelines = reading.live_window != self.live_window();
         let needs_all = changes_pipelines || !self.adopted.is_empty();
         let receipts_end = if needs_all { reading.end } else { self.end_of_sections_at_hand(&reading) };
         self.take_receipts(&reading, receipts_end).await?;
-        while let Some((adopted, readers)) = self.adopted.last_mut() {
+        if changes_pipelines {
+            self.change_pipelines(&reading).await;
+        }
+        // A host's batches may be lent to the open live window, whose pipeline must be there to take them.
+        while reading.live_window == self.live_window()
+            && let Some((adopted, readers)) = self.adopted.last_mut()
+        {
             adopted.catch_up(&main.context, &reading.entries, readers).await?;
             self.adopt(reading.now);
         }
-        if changes_pipelines {
-            self.change_pipelines(reading).await;
-        }
         Ok(())
+    }
+
+    /// That of its live pipeline.
+    fn live_window(&self) -> Option<LiveWindow> {
+        self.live_pipeline.as_ref()?.pipeline.live_window
     }
 
     fn note_inheritance(&self, reading: &Reading) {
@@ -186,9 +191,9 @@ impl Follower {
     }
 
     /// One live window follows another at once, so that the backlog pipeline takes none of the batches that they share.
-    async fn change_pipelines(&mut self, reading: Reading) {
+    async fn change_pipelines(&mut self, reading: &Reading) {
         let main = &self.lease.main;
-        let next = match reading.live_window.zip(reading.live_view) {
+        let next = match reading.live_window.zip(reading.live_view.clone()) {
             // The ways to the other workers are opened as the main assembler enters the view.
             Some((_, (view, ..))) if main.assembled.lock().view != view.number => return,
             Some((live_window, (view, peers, _))) => {
@@ -204,7 +209,10 @@ impl Follower {
             self.live_pipeline.iter().for_each(|next| next.succeed(&ended, host_states));
             ended.give_back(host_states);
         }
-        self.live_pipeline.iter_mut().for_each(|live_pipeline| live_pipeline.borrow(host_states, reading.now));
+        if let Some(live_pipeline) = &mut self.live_pipeline {
+            live_pipeline.follow_host_partitions(host_states);
+            live_pipeline.borrow(host_states, reading.now);
+        }
         tracing::debug!(live_window = ?reading.live_window, "the live pipeline has changed");
         main.link_now.notify_one();
     }
@@ -225,6 +233,7 @@ impl Follower {
             .filter(|(_, holding)| holding.heir.is_some())
             .map(|&(host_partition, _)| host_partition)
             .collect();
+        self.live_pipeline.iter().for_each(|live_pipeline| live_pipeline.follow_host_partitions(&host_states));
         let is_new = |(host_partition, _): &&(HostPartition, _)| {
             !host_states.host_partitions.contains_key(host_partition)
                 && !host_states.loading.contains_key(host_partition)
@@ -321,9 +330,12 @@ impl Follower {
         self.lease.main.context.relinked_spans.fetch_add(pending.saturating_sub(lent.sum()), Relaxed);
         tracing::debug!(hosts = adopted.hosts.len(), pending, "took over");
         let horizon_ns = self.lease.main.flow.lock().horizon_ns;
-        adopted.hosts.values_mut().for_each(|host_state| host_state.take_over(horizon_ns));
+        adopted.hosts.values_mut().for_each(|host_state| host_state.take_over(horizon_ns, self.live_window()));
         host_states.adopt(adopted);
-        self.live_pipeline.iter_mut().for_each(|live_pipeline| live_pipeline.borrow(&mut host_states, read_at));
+        if let Some(live_pipeline) = &mut self.live_pipeline {
+            live_pipeline.follow_host_partitions(&host_states);
+            live_pipeline.borrow(&mut host_states, read_at);
+        }
         self.lease.main.link_now.notify_one();
     }
 }

@@ -43,11 +43,11 @@ async fn work(context: &Arc<Context>, current: &CurrentLease, worker_id: WorkerI
     let (host_states, assembler) = (HostStates::at(position, position), context.assembler.clone());
     let main =
         stages::start(Pipeline::new((context.clone(), worker_id), None, (host_states, None), assembler), &mut stages);
-    let lease = Arc::new(Lease { main: main.clone(), live_pipeline: Mutex::default() });
+    let lease = Arc::new(Lease { main, live_pipeline: Mutex::default() });
     current.set(Some(lease.clone()));
     stages.spawn(owned(follow::run(lease.clone())));
-    stages.spawn(owned(seal_stage::run(lease)));
-    stages.spawn(owned(checkpoint_stage::run(main)));
+    stages.spawn(owned(seal_stage::run(lease.clone())));
+    stages.spawn(owned(checkpoint_stage::run(lease)));
     let outcome = stages.join_next().await.expect("stages were started");
     stages.shutdown().await;
     outcome.expect("a stage panicked")

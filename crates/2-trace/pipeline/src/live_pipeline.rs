@@ -4,17 +4,20 @@
 //! commits only the trees that the backlog pipeline could not improve. When the live window has ended and its receipts
 //! are read, the backlog pipeline links what they do not cover. So one pipeline at a time answers for a span, and a
 //! tree across a live window's edge is still whole.
+//!
+//! A host is handed over in both pipelines at once. Its batches stay lent, and the giver's live pipeline sees through the
+//! fragments that it has made.
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use futures::FutureExt;
 use reqpath_assemble::Assembler;
-use reqpath_catalog::{LiveWindow, Moment, Worker};
+use reqpath_catalog::{HostPartition, LiveWindow, Moment, Worker};
 use reqpath_records::{View, WorkerId};
 use tokio::task::JoinSet;
 
-use crate::host_states::{BATCH_GAP_NS_MAX, Loading, Marks, Stored};
+use crate::host_states::{BATCH_GAP_NS_MAX, Kept, LiveLoan, Loading, Loan, Marks, Stored};
 use crate::linking::{Host, HostStates};
 use crate::pipeline::{Input, Pipeline};
 use crate::receipt::SealedOrdinals;
@@ -65,6 +68,17 @@ impl LivePipeline {
         self.stages.join_next().now_or_never().flatten().map_or(Ok(()), |outcome| outcome.expect("a stage panicked"))
     }
 
+    /// To be called whenever the backlog pipeline's host partitions have changed, before that is unlocked.
+    pub fn follow_host_partitions(&self, main: &HostStates) {
+        let HostStates { hosts, host_partitions, leaving, .. } = &mut *self.pipeline.host_states.lock();
+        let has_stayed = |it| host_partitions.get(&it).is_none_or(|own| main.host_partitions[&it].tenure == own.tenure);
+        hosts.retain(|host, _| main.hosts.contains_key(host) && has_stayed(HostPartition::of(*host)));
+        let tenures =
+            main.host_partitions.iter().map(|(&it, kept)| (it, Kept { tenure: kept.tenure, ..Kept::default() }));
+        (*host_partitions, *leaving) = (tenures.collect(), main.leaving.clone());
+        self.pipeline.link_now.notify_one();
+    }
+
     /// Takes the batches of the live window that have come since the last call.
     pub fn borrow(&mut self, main: &mut HostStates, read_at: Moment) {
         let host_states = &mut *self.pipeline.host_states.lock();
@@ -77,11 +91,9 @@ impl LivePipeline {
         host_states.loading =
             main.loading.iter().map(|(&host_partition, loading)| (host_partition, Loading { ..*loading })).collect();
         for (&host, host_state) in &mut main.hosts {
-            host_states.hosts.entry(host).or_insert_with(|| host_state.for_live()).borrow(
-                host_state,
-                self.live_window.from_ns,
-                horizon_ns,
-            );
+            let live =
+                host_states.hosts.entry(host).or_insert_with(|| host_state.inherit(host_states.view, horizon_ns));
+            live.borrow(host_state, self.live_window.from_ns, horizon_ns);
         }
         self.pipeline.link_now.notify_one();
     }
@@ -92,20 +104,7 @@ impl LivePipeline {
 
     /// The backlog pipeline's host states must have every receipt from before the live window's end.
     pub fn give_back(self, main: &mut HostStates) {
-        for Host { host_state, .. } in main.hosts.values_mut() {
-            host_state.ahead.iter_mut().for_each(|ahead| ahead.is_lent = false);
-            let ahead = host_state.ahead.iter_mut().flat_map(|ahead| &mut ahead.batches);
-            let copied = host_state
-                .linked
-                .iter_mut()
-                .chain(&mut host_state.unlinked)
-                .chain(ahead)
-                .rev()
-                .skip_while(|it| !it.marks.is_copied);
-            for batch in copied.take_while(|batch| batch.marks.is_copied) {
-                batch.marks = Marks { salted: batch.marks.salted, ..Marks::default() };
-            }
-        }
+        main.hosts.values_mut().for_each(|host_state| host_state.take_back_from_live());
     }
 }
 
@@ -116,6 +115,44 @@ impl Host {
         (host_state.sealed, host_state.models) = (self.sealed.clone(), self.models.clone());
         (host_state.detached, host_state.name_clash) = (self.detached.for_live(), self.name_clash.clone());
         host
+    }
+
+    /// For a host that has stopped in this live pipeline. It may be done again.
+    pub(crate) fn hand_over(&mut self, main: &mut Host, live_window: LiveWindow, lender: WorkerId) {
+        main.host_state.detached.take_causes(&mut self.detached);
+        // A new linker answers for no span that began before the end of its first batch.
+        let read_from_ns = self.stop_live().map_or(i64::MIN, |ns| ns.saturating_sub(BATCH_GAP_NS_MAX));
+        let mut copied = Vec::from_iter(main.batches_mut().filter(|batch| batch.marks.is_copied));
+        let linked = copied.len().saturating_sub(self.unlinked.len());
+        let passed = copied[..linked].iter_mut().take_while(|it| it.marks.is_passed || it.reach_ns() < read_from_ns);
+        passed.for_each(|batch| batch.marks.is_passed = true);
+        let (read, finished) =
+            (main.batches().filter(|it| it.marks.is_copied && !it.marks.is_passed), self.spoken_for());
+        let unsealed = read.flat_map(|batch| main.sealed.missing(batch.ordinals.clone()));
+        let mut ordinals = Vec::from_iter(unsealed.filter(|&ordinal| finished.contains(ordinal)));
+        ordinals.sort_unstable();
+        main.live_loan = Some(LiveLoan {
+            epoch: live_window.epoch,
+            loan: Loan { lender, ordinals },
+            unlinked: self.unlinked.len() - self.inherited(),
+            may_lack_calls: self.may_lack_calls.clone(),
+        });
+    }
+
+    /// The same host in a live pipeline that it is new to, as far as its giver's had come.
+    pub(crate) fn inherit(&mut self, view: u64, horizon_ns: i64) -> Host {
+        let mut live = self.for_live();
+        let Some(LiveLoan { loan, unlinked, may_lack_calls, .. }) = self.live_loan.take() else { return live };
+        (live.loans, live.may_lack_calls, live.inherited_view) = (vec![loan], may_lack_calls, view);
+        self.ahead.iter_mut().for_each(|ahead| ahead.is_lent = ahead.batches.iter().any(|it| it.marks.is_copied));
+        let copied = Vec::from_iter(self.batches().filter(|batch| batch.marks.is_copied));
+        for (index, batch) in copied.iter().enumerate() {
+            if !batch.marks.is_passed {
+                live.unlinked.push_back(batch.for_live(index + unlinked < copied.len(), horizon_ns));
+            }
+            live.watermark_ns = batch.cut_ns;
+        }
+        live
     }
 
     pub(crate) fn borrow(&mut self, main: &mut Host, from_ns: i64, horizon_ns: i64) {
@@ -154,9 +191,17 @@ impl Host {
                 // Its agent was away as the live window began, which shows only against where it left off.
                 self.former_clocks = main.host_state.former_clocks.clone();
             }
-            let marks = Marks { is_foreign: is_taken, salted: batch.marks.salted, ..Marks::default() };
-            self.unlinked.push_back(Stored { marks, due_ns: batch.cut_ns.max(horizon_ns), ..batch.clone() });
+            self.unlinked.push_back(batch.for_live(false, horizon_ns));
             self.watermark_ns = batch.cut_ns;
         }
+    }
+}
+
+impl Stored {
+    /// The live pipeline's copy of a batch that is marked as copied.
+    fn for_live(&self, is_inherited: bool, horizon_ns: i64) -> Stored {
+        let Marks { is_foreign: is_lent, salted, .. } = self.marks;
+        let marks = Marks { is_foreign: !is_lent, is_inherited, salted, ..Marks::default() };
+        Stored { marks, due_ns: self.cut_ns.max(horizon_ns), ..self.clone() }
     }
 }

@@ -102,7 +102,17 @@ pub(crate) struct Lease {
 impl Lease {
     /// The more urgent first.
     pub fn pipelines(&self) -> impl Iterator<Item = Arc<Pipeline>> + use<> {
-        self.live_pipeline.lock().clone().into_iter().chain([self.main.clone()])
+        self.live().into_iter().chain([self.main.clone()])
+    }
+
+    /// It changes only while the backlog pipeline's host states are locked.
+    pub fn live(&self) -> Option<Arc<Pipeline>> {
+        self.live_pipeline.lock().clone()
+    }
+
+    /// The hosts of which it keeps fragments that no receipt covers.
+    pub fn kept_hosts(&self) -> Vec<Name> {
+        self.pipelines().flat_map(|pipeline| pipeline.assembled.lock().hosts.clone()).collect()
     }
 }
 
@@ -174,6 +184,13 @@ impl Pipeline {
     pub fn tell_assembler(&self, input: Input) {
         // It fails only while the pipeline is being dropped.
         let _ = self.inputs.send(input);
+    }
+
+    /// Ends once all inputs so far have reached the other workers, or the pipeline has ended.
+    pub fn flush(&self) -> impl Future<Output = Result<(), oneshot::error::RecvError>> + use<> {
+        let (sent, all_sent) = oneshot::channel();
+        self.tell_assembler(Input::Flush(sent));
+        all_sent
     }
 
     pub async fn with_assembler<T: Send + 'static>(

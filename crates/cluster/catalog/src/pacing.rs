@@ -25,10 +25,11 @@ pub const SHORT_LEAD_NS: i64 = 3 * SECOND_NS;
 /// A fleet that is in touch ships more often.
 const UNSHIPPED_NS_MIN: i64 = 2 * SECOND_NS;
 
-/// Batches cut from `from_ns` on are linked ahead of the older ones. It lasts for one epoch, so its end fences off its
-/// commits as the loss of a worker does.
+/// Batches cut from `from_ns` on are linked ahead of the older ones. It ends with any new epoch but that of a
+/// hand-over, so its end fences off its commits as the loss of a worker does.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LiveWindow {
+    /// In which it was opened.
     pub epoch: u64,
     pub from_ns: i64,
     pub opened_ns: i64,
@@ -107,7 +108,7 @@ impl Backlog {
 
 impl State {
     pub fn live_window(&self) -> Option<LiveWindow> {
-        self.last_live_window.filter(|live_window| live_window.epoch == self.host_partitions.epoch())
+        self.last_live_window.filter(|it| Some(it.epoch).max(self.live_epoch) == Some(self.host_partitions.epoch()))
     }
 
     /// The times that the open live window's pipeline leaves out, oldest first. The first has no beginning.

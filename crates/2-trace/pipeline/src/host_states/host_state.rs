@@ -24,6 +24,7 @@ use super::dedup_candidates::DedupCandidates;
 use super::doubt::Doubt;
 use super::former_clocks::{BATCH_GAP_NS_MAX, FormerClocks};
 use super::given_up::GivenUp;
+use super::hand_over::LiveLoan;
 use super::long_requests::LongRequests;
 use super::losses::Losses;
 use super::salt::{Salted, Window};
@@ -67,6 +68,11 @@ pub(crate) struct HostState {
     pub survivors: Vec<Span>,
     #[serde(with = "packed")]
     pub loans: Vec<Loan>,
+    /// In which the assemblers have heard of its [inherited](Marks::is_inherited) batches.
+    pub inherited_view: u64,
+    /// Only on its way to an heir.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub live_loan: Option<LiveLoan>,
     #[serde(with = "packed")]
     pub given_up: GivenUp,
     #[serde(with = "packed", skip_serializing_if = "ForgottenCalls::is_empty")]
@@ -170,6 +176,10 @@ pub(crate) struct Marks {
     pub is_copied: bool,
     /// The other pipeline answers for its spans.
     pub is_foreign: bool,
+    /// The live pipeline is done with it, so an heir's does not read it.
+    pub is_passed: bool,
+    /// An earlier owner has linked it. It is read again for what that one's matcher held, and nothing waits for it.
+    pub is_inherited: bool,
     /// The linker's lookahead has it.
     pub is_scanned: bool,
     /// It is read without its anchor, and so waits for the next.
@@ -558,6 +568,11 @@ impl HostState {
 
     pub fn batches(&self) -> impl Iterator<Item = &Stored> {
         self.linked.iter().chain(&self.unlinked).chain(self.batches_ahead())
+    }
+
+    pub fn batches_mut(&mut self) -> impl Iterator<Item = &mut Stored> {
+        let ahead = self.ahead.iter_mut().flat_map(|ahead| &mut ahead.batches);
+        self.linked.iter_mut().chain(&mut self.unlinked).chain(ahead)
     }
 
     pub fn batches_ahead(&self) -> impl Iterator<Item = &Stored> {

@@ -56,6 +56,8 @@ struct Host<B> {
     /// All are left to link, since the linker that had them will be gone.
     #[serde(with = "packed")]
     batches: Vec<Stored>,
+    #[serde(default, with = "packed", skip_serializing_if = "Vec::is_empty")]
+    marks: Vec<u8>,
     streams: StreamMemo,
     /// A next owner answers with these until its first step.
     reports: Option<Vec<InstanceReport>>,
@@ -83,6 +85,7 @@ impl<'a> Host<&'a HostState> {
             name,
             host_state,
             batches: host_state.linked.iter().chain(&host_state.unlinked).cloned().collect(),
+            marks: host_state.encode_marks(),
             streams,
             reports,
         }
@@ -91,10 +94,13 @@ impl<'a> Host<&'a HostState> {
 
 impl Host<HostState> {
     fn restore(self, horizon_ns: Option<i64>) -> (Name, HostState) {
-        let Host { name, mut host_state, mut batches, streams, reports } = self;
+        let Host { name, mut host_state, mut batches, marks, streams, reports } = self;
         batches.iter_mut().for_each(|batch| batch.marks = host_state.first_marks(batch.stream, batch.cut_ns));
         host_state.account.memo = streams;
-        (name, HostState { unlinked: batches.into(), former_horizon_ns: horizon_ns, reports, ..host_state })
+        let mut host_state =
+            HostState { unlinked: batches.into(), former_horizon_ns: horizon_ns, reports, ..host_state };
+        host_state.decode_marks(&marks);
+        (name, host_state)
     }
 }
 

@@ -95,7 +95,7 @@ impl Joined {
 
 impl Host {
     fn next_unjoined(&self) -> Option<&Stored> {
-        self.unlinked.get(self.work.joined.ahead())
+        self.unlinked.get(self.work.joined.ahead().max(self.inherited()))
     }
 
     /// The horizon waits here.
@@ -110,6 +110,7 @@ impl Host {
     }
 
     pub(crate) fn follow_joining(&mut self, view: u64, now: Moment) {
+        self.follow_view(view);
         if std::mem::replace(&mut self.work.joined.view, view) != view {
             self.work.joined.forget_announced();
         }
@@ -132,6 +133,7 @@ impl Host {
         let has_failed = joined.failed.is_some_and(|at| now.instant - at < RETRY_AFTER);
         if !is_wanted
             || !self.name_clash.is_empty()
+            || self.inherited() > 0
             || has_failed
             || joined.is_announcing
             || work.announced_view != joined.view

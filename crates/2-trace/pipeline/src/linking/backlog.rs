@@ -51,14 +51,19 @@ pub(crate) fn is_of_late_agent(batch: &Stored) -> bool {
 }
 
 impl Host {
-    /// All that was cut before this is linked.
+    /// The first that no owner has linked.
+    fn next_new(&self) -> Option<&Stored> {
+        self.unlinked.get(self.inherited())
+    }
+
+    /// All that was cut before this is linked, here or by the host's giver.
     pub(crate) fn position_ns(&self) -> i64 {
-        self.unlinked.front().map_or(self.shipped_through_ns, |batch| batch.cut_ns)
+        self.next_new().map_or(self.shipped_through_ns, |batch| batch.cut_ns)
     }
 
     /// Of its next batch.
     pub(crate) fn came_late(&self) -> bool {
-        self.unlinked.front().is_some_and(came_late)
+        self.next_new().is_some_and(came_late)
     }
 
     /// It goes by the batches of the traces whose deadlines are near. One that was cut long after its watermark is late too.
@@ -139,7 +144,8 @@ impl Host {
 
     /// How much its agent has shipped since the next batch that is this pipeline's to link.
     pub(crate) fn waited_ns(&self) -> i64 {
-        self.next_batch().map_or(0, |batch| self.shipped_through_ns.saturating_sub(batch.cut_ns).max(0))
+        let next = self.own_batches().nth(self.inherited());
+        next.map_or(0, |batch| self.shipped_through_ns.saturating_sub(batch.cut_ns).max(0))
     }
 
     /// Whether a live pipeline would bring its present sooner.

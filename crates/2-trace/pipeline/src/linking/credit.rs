@@ -116,6 +116,7 @@ impl Grant {
         match cut_ns < self.now.time_ns - FINAL_WITHIN_NS || self.now.is_short_of_memory {
             _ if self.now.gives_way || batch.reach_ns() > self.now.reach_ns_max => false,
             _ if self.now.memory.is_over_percent(STOP_PERCENT) && cut_ns > self.now.time_ns - STOP_NS_MAX => false,
+            _ if batch.marks.is_inherited => true,
             _ if self.only_ns.as_ref().is_some_and(|all| !all.iter().any(|it| it.contains(&cut_ns))) => false,
             true => self.admits_late && is_in_step(),
             false => !self.is_crowded || is_in_step(),

@@ -1,4 +1,4 @@
-use reqpath_catalog::{Backlog, Cause, Command, LEVEL, SettingsCommand};
+use reqpath_catalog::{Backlog, Cause, Command, Decision, HostPartition, LEVEL, LiveWindowOrder, SettingsCommand};
 use reqpath_records::SECOND_NS;
 
 use crate::rig::Rig;
@@ -41,5 +41,24 @@ fn a_live_window_for_a_pipeline_that_loses_ground_is_an_overload_from_its_start_
                 vec![Backlog { cause: Cause::Cluster, is_awaited: true, front_ns, hosts: vec![1] }];
         });
         assert_eq!((rig.state.live_window().is_some(), rig.state.is_overloaded()), (true, is_overloaded));
+    }
+}
+
+#[test]
+fn a_hand_over_ends_a_live_window_only_before_the_sixth_level() {
+    for (level, lasts) in [(5, false), (6, true)] {
+        let mut rig = Rig::with_nodes(2);
+        rig.apply(Command::Settings(SettingsCommand::RaiseLevel(level))).unwrap();
+        let ([host], heir) = (rig.hosts_of(1), rig.worker_id(2).unwrap());
+        let order =
+            |rig: &mut Rig, number, decision| rig.apply(Command::Decide(Decision { number, ..decision })).unwrap();
+        let host_partitions = vec![(HostPartition::of(host.into()), heir)];
+        let live_window = Some(LiveWindowOrder::Open { from_ns: 1 });
+        order(&mut rig, 1, Decision { host_partitions, live_window, ..Decision::default() });
+        let open = rig.state.live_window();
+        rig.checkpoint(1, Vec::new());
+        assert_eq!((rig.owner(host), open.is_some(), rig.state.live_window() == open), (Some(2), true, lasts));
+        order(&mut rig, 2, Decision { dismissed: vec![heir], ..Decision::default() });
+        assert_eq!(rig.state.live_window(), None);
     }
 }

@@ -1,6 +1,7 @@
 //! The shipped nodes and shippers on the simulated platform. A [`Scenario`] gives the same run every time.
 
 mod agent_faults;
+mod backlogs;
 mod cluster;
 mod door;
 mod faults;

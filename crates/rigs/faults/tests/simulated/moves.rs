@@ -1,16 +1,17 @@
-//! Hosts that change nodes in an incident get the answers that they would get on one node.
+//! Hosts that change nodes get the answers that they would get on one node, and as soon.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use reqpath_catalog::{Command, Decision, HostPartition, ProposeError, Rejection};
+use anyhow::Context;
 use reqpath_faults::Verdict;
 use reqpath_faults::simulated::{Rig, SECOND, Scenario};
+use reqpath_records::SECOND_NS;
 use reqpath_sim::Workload;
 use tokio::time::sleep;
 
-use crate::{WARM, prompt, survive, survive_with};
+use crate::present::marked;
+use crate::{WARM, lasting, list, prompt, survive, survive_with};
 
 /// In the incident `ledger` takes seconds and often fails, so its callers' requests are announced long before they end.
 /// The other hosts keep the fleet's middle where it is while one is behind.
@@ -47,33 +48,6 @@ fn incident(seed: u64, nodes: usize) -> Scenario {
     Scenario { nodes, workload: Workload::parse(WORKLOAD, "moves".as_ref()).unwrap(), ..prompt(seed, &[]) }
 }
 
-/// Gives every third host, counted from `first`, to the worker after its owner's.
-async fn move_hosts(rig: &Rig, first: usize) -> Result<()> {
-    let leader = rig.cluster.leader().context("no node leads")?;
-    let catalog = leader.catalog().context("the leader is down")?;
-    let host_partitions = catalog.read(|state| {
-        let workers = Vec::from_iter(state.roster.working().map(|(worker_id, _)| worker_id));
-        let next = |owner| workers.iter().copied().find(|&worker_id| worker_id > owner).unwrap_or(workers[0]);
-        let host_partitions = BTreeSet::from_iter(state.hosts.iter().map(|(host, _)| HostPartition::of(host)));
-        let chosen = host_partitions
-            .into_iter()
-            .skip(first % 3)
-            .step_by(3)
-            .filter(|&it| state.host_partitions.get(it).heir.is_none());
-        Vec::from_iter(chosen.map(|partition| (partition, next(state.host_partitions.get(partition).owner))))
-    });
-    let order = async move {
-        let mut decision = Decision { host_partitions, ..Decision::default() };
-        loop {
-            match catalog.propose(Command::Decide(decision.clone())).await {
-                Err(ProposeError::Rejected(Rejection::Conflict)) => decision.number += 1,
-                outcome => return outcome.map(drop),
-            }
-        }
-    };
-    Ok(leader.host.process().spawn(order).await??)
-}
-
 fn right_first_failures(verdict: &Verdict) -> (u64, u64) {
     let share = verdict.accuracy.share("first failure: service");
     (share.hits, share.of)
@@ -88,7 +62,7 @@ fn first_failures_are_as_right_as_on_one_node_while_hosts_move() {
             let moves = async {
                 for turn in 0..10 {
                     sleep(MOVED_EVERY).await;
-                    move_hosts(rig, turn).await?;
+                    rig.move_hosts(turn).await?;
                 }
                 Ok(())
             };
@@ -97,5 +71,46 @@ fn first_failures_are_as_right_as_on_one_node_while_hosts_move() {
         });
         let [alone, moved] = [alone, moved].map(|verdict| right_first_failures(&verdict));
         assert!(alone.1 > 200 && moved >= alone, "{moved:?} are right, against {alone:?}");
+    }
+}
+
+/// The nodes can link three times the traffic, so two minutes of it take them about one.
+#[test]
+fn moves_end_no_live_window_and_rewind_no_backlog() {
+    const AWAY: Duration = Duration::from_secs(120);
+    for seed in 941..944 {
+        let (mut back_ns, mut live_windows, mut rewound_ns) = (0, BTreeSet::new(), 0);
+        let (_, history) = survive_with(&lasting(WARM + AWAY + 45 * SECOND, seed), async |rig: &Rig| {
+            sleep(WARM - 3 * SECOND).await;
+            let course = async {
+                sleep(3 * SECOND).await;
+                rig.fleet.uplink.set_cut(true);
+                sleep(AWAY).await;
+                rig.fleet.uplink.set_cut(false);
+                back_ns = rig.history.now_ns();
+                sleep(6 * SECOND).await;
+                let (catalog, mut reached_ns) = (rig.cluster.any().catalog().context("a node is down")?, 0);
+                for tick in 0..240 {
+                    if tick % 20 == 0 {
+                        rig.move_hosts(tick).await?;
+                    }
+                    sleep(SECOND / 10).await;
+                    live_windows.insert(catalog.read(|state| state.live_window().map(|it| it.epoch)));
+                    let front_ns = catalog.read(|state| state.backlogs(None).map(|it| it.front_ns).min());
+                    reached_ns = front_ns.unwrap_or(0).max(reached_ns);
+                    rewound_ns = front_ns.map_or(0, |ns| reached_ns - ns).max(rewound_ns);
+                }
+                Ok(())
+            };
+            futures::join!(course, rig.starve_linkers(3.0, AWAY + 45 * SECOND)).0
+        });
+        let (mut late, all) = marked(&history, back_ns, 6..30, &["late"]);
+        // A live pipeline commits no trace that lacks a span, and none of a long request.
+        late.retain(|it| it.reasons.len() == 1 && it.root().last_ns() - it.root().start_ns < 10 * SECOND_NS);
+        assert!(live_windows.len() == 1 && !live_windows.contains(&None), "{live_windows:?}");
+        assert!(rewound_ns < 3 * SECOND_NS, "the backlog went back by {rewound_ns} ns");
+        assert!(all > 400 && late.len() * 100 < all, "{} of {all} are late: {}", late.len(), list(&late, back_ns));
+        let (pieces, _) = marked(&history, back_ns, -119..30, &["queued", "sealed_apart", "caller_apart"]);
+        assert!(pieces.is_empty(), "{} traces are in pieces: {}", pieces.len(), list(&pieces, back_ns));
     }
 }
