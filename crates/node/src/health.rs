@@ -267,6 +267,8 @@ impl Health for NodeHealth {
             |name, help, time: Duration| Measure { name, help, kind: MeasureKind::Counter, value: time.as_secs_f64() };
         let [linking_time, assembling_time, encoding_time] = self.pipeline.busy_times();
         let [taken_over, sent_again] = self.pipeline.redone();
+        let [failed_checkpoints, failed_reads] = self.pipeline.failures();
+        let (checkpoint_age, checkpoint_bytes) = self.pipeline.last_checkpoint();
         let (otlp, [received, expired, written_off, stored_bytes]) = (
             &self.receiver.counters,
             self.catalog.read(|State { parcels, .. }| {
@@ -333,6 +335,14 @@ impl Health for NodeHealth {
                 "early_flushes",
                 "Times that a host's open requests were split, since this node's memory was nearly used up",
                 &self.pipeline.early_flushes().into(),
+            ),
+            counter("checkpoints_failed", "Checkpoints that this node could not commit", &failed_checkpoints.into()),
+            gauge("checkpoint_age_seconds", "Since this node's worker last committed one", checkpoint_age.as_secs()),
+            gauge("checkpoint_bytes", "The size of this node's last checkpoint", checkpoint_bytes),
+            counter(
+                "ingest_log_reads_failed",
+                "Times that this node could not read batches to link, or a checkpoint to take over",
+                &failed_reads.into(),
             ),
             gauge(
                 "ingest_log_bytes",

@@ -14,6 +14,7 @@ use reqpath_segments::SegmentCodec;
 use tokio::sync::Notify;
 
 use crate::exchange::Exchange;
+use crate::failures::Failures;
 use crate::library::SharedLibrary;
 use crate::stopwatch::Stopwatch;
 
@@ -38,6 +39,8 @@ pub(crate) struct Context {
     pub relinked_spans: AtomicU64,
     pub resent_messages: AtomicU64,
     pub early_flushes: AtomicU64,
+    pub failed_checkpoints: Failures,
+    pub failed_reads: Failures,
     pub served: Mutex<ServedByService>,
     pub possibly_uncounted: AtomicU64,
 }

@@ -368,7 +368,8 @@ async fn load_patiently(
             }
             anyhow::Ok((host_states, resume.readers.clone()))
         });
-        match futures::future::try_join_all(loads).await {
+        let note = |cause: &_| context.failed_reads.note(format_args!("the takeover of some hosts waits"), cause);
+        match futures::future::try_join_all(loads).await.inspect_err(note) {
             Ok(loaded) => return loaded,
             Err(cause) if began.elapsed() > main.stuck_after() / 2 => {
                 let is_overdue = began.elapsed() > main.stuck_after();

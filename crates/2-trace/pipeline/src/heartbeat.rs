@@ -96,7 +96,7 @@ pub(crate) async fn run(context: Arc<Context>, current: CurrentLease, address: S
     }
 }
 
-fn standing(Lease { main, live_pipeline }: &Lease, load: Standing) -> Standing {
+fn standing(Lease { main, live_pipeline, .. }: &Lease, load: Standing) -> Standing {
     let Assembled { view, horizon_ns, slowest_ns, .. } = *main.assembled.lock();
     let live_pipeline =
         live_pipeline.lock().as_ref().map(|pipeline| (pipeline.channel(), pipeline.flow.lock().pacing.clone()));

@@ -10,6 +10,7 @@ use reqpath_catalog::State;
 use reqpath_platform::owned;
 use reqpath_records::WorkerId;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::linking::HostStates;
 use crate::pipeline::{CurrentLease, Lease, Pipeline};
@@ -43,7 +44,7 @@ async fn work(context: &Arc<Context>, current: &CurrentLease, worker_id: WorkerI
     let (host_states, assembler) = (HostStates::at(position, position), context.assembler.clone());
     let main =
         stages::start(Pipeline::new((context.clone(), worker_id), None, (host_states, None), assembler), &mut stages);
-    let lease = Arc::new(Lease { main, live_pipeline: Mutex::default() });
+    let lease = Arc::new(Lease { main, live_pipeline: Mutex::default(), checkpointed: (Instant::now(), 0).into() });
     current.set(Some(lease.clone()));
     stages.spawn(owned(follow::run(lease.clone())));
     stages.spawn(owned(seal_stage::run(lease.clone())));

@@ -21,6 +21,7 @@ mod context;
 mod deferral;
 mod detached;
 mod exchange;
+mod failures;
 mod fetch;
 mod follow;
 mod heartbeat;
@@ -90,6 +91,8 @@ impl Pipelines {
             relinked_spans: AtomicU64::default(),
             resent_messages: AtomicU64::default(),
             early_flushes: AtomicU64::default(),
+            failed_checkpoints: Default::default(),
+            failed_reads: Default::default(),
             served: Mutex::default(),
             possibly_uncounted: AtomicU64::default(),
             platform,
@@ -133,6 +136,17 @@ impl Pipelines {
     /// How often a host's matcher has had to decide all that it held, for want of memory.
     pub fn early_flushes(&self) -> u64 {
         self.context.early_flushes.load(Relaxed)
+    }
+
+    /// Since the process began: the checkpoints that were not committed, and the reads of batches that failed.
+    pub fn failures(&self) -> [u64; 2] {
+        [&self.context.failed_checkpoints, &self.context.failed_reads].map(|failures| failures.count.load(Relaxed))
+    }
+
+    /// The age and the bytes of its worker's last checkpoint. Before the first, the age is that of its lease.
+    pub fn last_checkpoint(&self) -> (Duration, u64) {
+        let last = self.lease.get().map(|lease| *lease.checkpointed.lock());
+        last.map_or_else(Default::default, |(at, bytes)| (at.elapsed(), bytes))
     }
 
     /// Since the process began, on the hosts that it owned when their batches were stored. Repeats are left out.

@@ -13,6 +13,7 @@ use reqpath_assemble::{Assembler, ForgottenCalls, Origin};
 use reqpath_catalog::{LiveWindow, Moment, Pacing, State, Worker};
 use reqpath_records::{Announced, FormerClock, Linked, Name, Span, View, WorkerId};
 use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::context::{Context, SharedAssembler};
 use crate::linking::{HostStates, Spares};
@@ -97,6 +98,8 @@ pub(crate) enum Input {
 pub(crate) struct Lease {
     pub main: Arc<Pipeline>,
     pub live_pipeline: Mutex<Option<Arc<Pipeline>>>,
+    /// When its last checkpoint was committed, or else it began, and that one's bytes.
+    pub checkpointed: Mutex<(Instant, u64)>,
 }
 
 impl Lease {

@@ -197,7 +197,8 @@ impl Host {
 impl Announcement {
     pub async fn make(mut self, context: &Arc<Context>) -> Self {
         let pieces = Vec::from_iter(self.batches.iter().map(|batch| (batch.blob, batch.bytes.clone())));
-        let Ok(bodies) = fetch_all(context, &pieces).await else { return self };
+        let note = |cause| context.failed_reads.note(format_args!("the joining of {} waits", self.host), &cause);
+        let Ok(bodies) = fetch_all(context, &pieces).await.map_err(note) else { return self };
         let read = move || {
             let mut bodies = bodies.into_iter();
             let read = self.batches.iter().map_while(|stored| decode(stored, &mut bodies));

@@ -221,6 +221,12 @@ impl Server {
         self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.stubs())
     }
 
+    /// One of those that `/metrics` gives for the node itself, without the prefix.
+    pub fn measure(&self, name: &str) -> Option<f64> {
+        let measures = reqpath_api::Health::measures(&*self.running.lock().node.as_ref()?.health);
+        Some(measures.into_iter().find(|measure| measure.name == name)?.value)
+    }
+
     pub fn possibly_uncounted(&self) -> u64 {
         self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.possibly_uncounted())
     }
@@ -247,6 +253,11 @@ impl Server {
     /// What its machine says from now on.
     pub fn set_memory(&self, memory: Memory) {
         self.dials.lock().memory = Some(memory);
+    }
+
+    /// While it does, no blob on its disk can be read or written. The catalog's files can.
+    pub fn fail_blobs(&self, fails: bool) {
+        self.dials.lock().fails_blobs = fails;
     }
 
     /// From now on its disk offers only this much to blobs.

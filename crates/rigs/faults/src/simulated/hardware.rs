@@ -37,6 +37,7 @@ pub(super) struct Dials {
     pub stall: Option<(String, Duration)>,
     /// What its disk offers to blobs beyond their reserve, if it is small.
     pub disk_room_bytes: Option<u64>,
+    pub fails_blobs: bool,
     pub blob_bytes_written: u64,
     pub blob_bytes_per_second: Option<f64>,
     pub disk_busy_until: Option<Instant>,
@@ -152,6 +153,11 @@ impl Hardware {
         Box::new(move || drop(reqpath_platform::spawn(sleep(delay).map(|()| work()))))
     }
 
+    fn check(&self, path: &str) -> io::Result<()> {
+        let fails = path.starts_with(BLOB_FOLDER) && self.dials.lock().fails_blobs;
+        if fails { Err(io::Error::other("the disk fails")) } else { Ok(()) }
+    }
+
     /// When a throttled disk will have written these bytes, after all that it was given before.
     fn queue_write(&self, bytes: usize) -> Option<Instant> {
         let dials = &mut *self.dials.lock();
@@ -165,6 +171,7 @@ impl Hardware {
 #[async_trait]
 impl Disk for Hardware {
     async fn write(&self, path: &str, parts: Vec<Bytes>) -> io::Result<()> {
+        self.check(path)?;
         if path.starts_with(BLOB_FOLDER)
             && let Some(written_at) = self.queue_write(parts.iter().map(Bytes::len).sum())
         {
@@ -189,6 +196,7 @@ impl Disk for Hardware {
     }
 
     async fn read_range(&self, path: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.check(path)?;
         self.inner.disk.read_range(path, range).await
     }
 

@@ -1,10 +1,10 @@
-//! `/metrics/services` against the export, while nodes fail.
+//! `/metrics/services` against the export, and the nodes' own metrics, while nodes fail.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, anyhow, ensure};
 use reqpath_alerting::service_metrics;
-use reqpath_faults::simulated::{Rig, SECOND, Scenario, eventually};
+use reqpath_faults::simulated::{Rig, SECOND, Scenario, Server, eventually};
 use reqpath_records::Kind;
 use tokio::time::sleep;
 
@@ -65,4 +65,25 @@ fn the_metrics_agree_with_the_export_under_drawn_faults() {
         timed.retain(|labels, _| edges.contains_key(labels));
         assert!(timed == edges && edges.len() > 5, "seed {seed}: {timed:#?} for {edges:#?}");
     }
+}
+
+#[test]
+fn failed_checkpoints_and_unreadable_batches_are_counted() {
+    survive_with(&crate::lasting(60 * SECOND, 310), async |rig| {
+        let servers = &rig.cluster.servers;
+        let most = |name| servers.iter().filter_map(|server| server.measure(name)).fold(0.0, f64::max);
+        sleep(crate::WARM).await;
+        ensure!(most("checkpoints_failed") == 0.0 && most("ingest_log_reads_failed") == 0.0);
+        ensure!(most("checkpoint_age_seconds") < 5.0 && most("checkpoint_bytes") > 0.0);
+        servers.iter().for_each(|server| server.fail_blobs(true));
+        sleep(12 * SECOND).await;
+        ensure!(most("checkpoints_failed") > 1.0 && most("checkpoint_age_seconds") > 10.0);
+        // Its hosts' next owners have none of their blobs in memory.
+        servers.iter().for_each(Server::kill);
+        servers.iter().for_each(Server::release);
+        sleep(12 * SECOND).await;
+        ensure!(most("ingest_log_reads_failed") > 0.0);
+        servers.iter().for_each(|server| server.fail_blobs(false));
+        Ok(())
+    });
 }
