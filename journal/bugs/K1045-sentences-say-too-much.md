@@ -1,0 +1,97 @@
+# K1045, K1046, K1047, K1048, K1049, N12, U24, K1040: a verdict says more than was measured
+
+**Found by** an independent tester (a model). The project already knew of N12, U24. No fix has been tried yet, beyond what 0.3.0 has. Causes are from reading, and none is confirmed by a fix.
+
+## K1045
+
+**How it shows.** A verdict says that a service's calls to a callee "have stopped", while most go on.
+
+**Cause.** `blame/src/inquiry/breakers.rs` gives `Fault::Gone` for any fall, which is worded as a stop.
+
+**Scene.** `verdicts/calls_that_go_on_are_said_to_have_stopped`. One run ended:
+
+```
+7 of 8 verdicts say that calls which go on have stopped
+```
+
+## K1046
+
+**How it shows.** A frozen cache is said to do "no harm to requests", while they take a hundred times as long.
+
+**Cause.** A guess: the client reconnects after a timeout, so the wait moves to other methods, and `Flow::delay` counts no shift between methods.
+
+**Scene.** `verdicts/frozen_cache_is_said_to_harm_no_request`. One run ended:
+
+```
+1 verdict denies the harm
+```
+
+## K1047
+
+**How it shows.** A fault is said to have begun soon after a release that had been rolled back a minute before.
+
+**Cause.** `api/src/v1/confinement.rs` checks only the release's time.
+
+**Scene.** `verdicts/rolled_back_release_is_blamed`. One run ended:
+
+```
+1 incident points at a version that had been gone for a minute
+```
+
+## K1048
+
+**How it shows.** When a middle service's agent dies, a callee's usual and harmless errors page its team, though no request fails.
+
+**Cause.** After 30 s, calls from the silent host count as users' requests (`store/src/rollup/count.rs`). The incident is declared though the verdict finds nothing changed.
+
+**Scene.** `incidents/dead_agent_pages_for_healthy_requests`. One run ended:
+
+```
+no request failed, but after 58 s a critical alert said: hints may be where 100% of 108 failures began, but it fails no more of its calls than it did before
+```
+
+## K1049
+
+**How it shows.** After the nodes' clocks leap an hour ahead, or the cluster was down that long, an agent that has been silent for seconds counts as gone. An all-clear then covers its failures.
+
+**Cause.** Silence is counted in cluster time, leaps and outages included (`records/src/status.rs`, `api/src/status_snapshot.rs`).
+
+**Scenes.** `verdicts/clock_leap_hides_a_silent_agent`, `verdicts/long_outage_hides_a_slow_agent`. One run of each ended:
+
+```
+3 of 3 answers lack 600 failed requests with no warning; the mood is calm; /metrics has 0 silent agents
+3 of 3 answers lack 600 failed requests with no warning; the mood is calm; /metrics has 0 silent agents
+```
+
+## N12
+
+**How it shows.** An optional callee that fails every call, just while its caller fails every request after calling it, is surely named. No record tells it from a needed one. So is a callee that slows a little just as its caller slows much.
+
+**Cause.** Nothing asks whether the past has shown that the callee is needed (`blame/src/inquiry/control.rs`), or how much of the added time is the callee's (`waiting.rs`).
+
+**Scenes.** `verdicts/optional_callee_is_surely_named`, `verdicts/callers_own_slowness_is_put_on_its_callee`. One run of each ended:
+
+```
+[failing, sure=True; 2501 of 2501 failed] hints is where 100% of 2,501 failures began.
+[slow, sure=True; 0 of 2361 failed] hints adds 353 ms to the average request.  That is >99.9% of all added time, and the largest part is in GET /hints. It shows as trouble in orders.
+```
+
+## U24
+
+**How it shows.** The all-clear stands while three users in five get a new 404 and try again, and while failures are answered with 200 or inside unread TLS.
+
+**Cause.** New rejections count only from half of a route's requests, and unreadable outcomes not at all (`blame/src/calm`).
+
+**Scene.** `verdicts/all_clear_beside_new_404s`. One run ended:
+
+```
+[calm, sure=True; 0 of 3786 failed]  No request is failing or slower than before.  None of 3,786 requests failed.
+```
+
+## K1040
+
+**How it shows.** In about every second start of the demo, one incident covers several of its faults.
+
+**Cause.** A recovery takes 30 to 50 s to prove, and the demo's calm lasts 40.
+
+**Scene.** `incidents/demo_merges_its_faults`.

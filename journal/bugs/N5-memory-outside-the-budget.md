@@ -1,0 +1,35 @@
+# N5, K952, K1217: some memory follows no limit
+
+**Found by** an independent tester (a model). The project already knew of N5, K952. No fix has been tried yet, beyond what 0.3.0 has. Causes are from reading, and none is confirmed by a fix.
+
+## N5
+
+**How it shows.** Labels over a day with a million pods take 13 to 31 s on four cores. Making that day's digests takes up to 1 GiB, whatever the node's limit. A pod that has gone keeps 21 kB for minutes, so 400 new pods a second kill nodes of 512 MiB again and again.
+
+**Cause.** What a pod holds has not been traced. Nothing evicts it, or the digests, by the node's limit.
+
+**Scene.** `memory/short_lived_pods_kill_the_nodes`. One run ended:
+
+```
+4 kills for memory, the first after 50400 requests; the lag reached 52 s, and a node 508 MiB of 512
+```
+
+## K952
+
+**How it shows.** A backlog that does not fit in memory has its traces split and marked. A node whose limit cannot hold its processes' models, every open span and its busiest host's largest batch can still pass it. After a dense backlog, nodes of 256 MiB stayed at 90 to 130% of their limit, and so 30 s behind.
+
+**Cause.** Over 80% of the limit every matcher is flushed after each short step, which costs more than the step and frees little. Over 75% no live window opens (`pipeline/src/linking/work.rs`, `catalog/src/controller/live_windows.rs`). That is a guess that fits the cliff.
+
+**Scene.** `memory/small_nodes_stay_behind_after_an_overload`.
+
+## K1217
+
+**How it shows.** A backup or a restore takes a node of 256 MiB to about 300.
+
+**Cause.** The command keeps 256 MiB under way whatever the nodes' limits, and a node holds each blob whole, more than once (`cli/src/backup.rs`).
+
+**Scene.** `operations/backup_and_restore_pass_the_memory_limit`. One run ended:
+
+```
+with a limit of 256 MiB the node had 144 before, 320 in the backup and 327 in the restore
+```
