@@ -16,12 +16,13 @@ use reqpath_catalog::{Catalog, HostPartition, State, Worker};
 use reqpath_ingest::Ingest;
 use reqpath_link::InstanceReport;
 use reqpath_pipeline::{Pipelines, Reports};
-use reqpath_platform::{Handler, Network, Service, TRAFFIC, tagged};
+use reqpath_platform::{Consumer, Handler, Network, Service, TRAFFIC, tagged};
 use reqpath_query::ClusterTraces;
 use reqpath_receiver::Receiver;
 use reqpath_records::status::{Ledger, Status};
 use reqpath_records::{Instance, Name, SECOND_NS, ServedByService, Stuck, WorkerIds};
 use reqpath_rollout::{Agent, Inventory};
+use reqpath_store::Traces;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -275,6 +276,7 @@ impl Health for NodeHealth {
                 [parcels.received, parcels.expired, parcels.written_off, parcels.bytes()]
             }),
         );
+        let lent = |consumer| self.traces.memory_budget().reserved_bytes(consumer) as u64;
         let mut measures = vec![
             counter("sdk_spans_received", "Spans that the cluster has taken over OTLP", &received.into()),
             counter("sdk_spans_expired", "Of those, the ones that retention has removed", &expired.into()),
@@ -290,6 +292,8 @@ impl Health for NodeHealth {
                 "OTLP requests that were malformed or too large",
                 &otlp.requests_unusable,
             ),
+            gauge("readers_reserved_bytes", "Memory that this node has lent to questions", lent(Consumer::Readers)),
+            gauge("otlp_reserved_bytes", "Memory that this node has lent to OTLP requests", lent(Consumer::Sdks)),
             counter("otlp_requests_deferred", "OTLP requests whose senders must try again", &otlp.requests_deferred),
             seconds(
                 "linking_seconds",

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::sdk::{SdkSpan, id_of, serves, text_at, trace_of};
 
+const SERVICE: &str = "service.name";
+const HOST: &str = "host.name";
 /// JavaScript's SDK starts a span at a whole millisecond.
 pub const EARLY_NS: i64 = 2 * MILLISECOND_NS;
 /// A span begins soon after its request has come, and ends some time before or after its response is written.
@@ -116,13 +118,19 @@ fn is_answered(captured: &Span) -> bool {
 }
 
 impl Request {
+    /// All that [`of`](Self::of) reads of a resource, which may have thousands of attributes.
+    pub fn names_in(resource: &Resource) -> Resource {
+        let named = |key: &str| resource.attributes.iter().find(|it| it.key == key).cloned();
+        Resource { attributes: [SERVICE, HOST].into_iter().filter_map(named).collect(), ..Resource::default() }
+    }
+
     pub fn of(resource: &Resource, span: &otlp::Span) -> Self {
         let number = |keys: &[&str]| text_at(&span.attributes, keys)?.parse().ok();
         let time_ns = |ns: u64| ns.min(i64::MAX as u64 / 2) as i64;
         Request {
             trace: trace_of(span),
-            service: text_at(&resource.attributes, &["service.name"]),
-            host: text_at(&resource.attributes, &["host.name"]),
+            service: text_at(&resource.attributes, &[SERVICE]),
+            host: text_at(&resource.attributes, &[HOST]),
             start_ns: time_ns(span.start_time_unix_nano),
             end_ns: time_ns(span.end_time_unix_nano),
             peer_port: number(&PEER_PORT),

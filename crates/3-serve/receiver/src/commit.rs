@@ -43,21 +43,24 @@ impl Receiver {
         while let Some(first) = arrivals.recv().await {
             sleep(GATHER_FOR).await;
             let (mut all, mut outcomes, mut bytes) = (Contents::default(), Vec::new(), 0);
-            for Waiting { contents, outcome } in
+            let mut memory = Vec::new();
+            for Waiting { mut contents, outcome } in
                 [first].into_iter().chain(std::iter::from_fn(|| arrivals.try_recv().ok()))
             {
                 bytes += contents.bytes;
+                memory.push(std::mem::take(&mut contents.memory));
                 all.absorb(contents);
                 outcomes.push(outcome);
             }
             let committed = self.commit(all).await;
+            drop(memory);
             self.waiting_bytes.add_permits(bytes);
             outcomes.into_iter().for_each(|outcome| _ = outcome.send(committed.clone()));
         }
     }
 
     async fn commit(&self, Contents { traces, roots, start_ns, spans, .. }: Contents) -> Result<(), String> {
-        let encoded = self.platform.compute_bulk(|| parcel::encode([traces, roots])).await;
+        let encoded = self.platform.machine.compute_in_background(|| parcel::encode([traces, roots])).await;
         let blob = self.blobs.put(vec![encoded.bytes]).await.map_err(|cause| cause.to_string())?;
         let parcel = Parcel { head_bytes: encoded.head_bytes, spans, start_ns, ..Parcel::default() };
         let command = Command::Parcels(ParcelCommand::Add(blob, parcel));

@@ -4,6 +4,8 @@
 //! sender is answered. They are joined to a trace when it is read, so it makes no difference when they come.
 
 mod commit;
+mod decoder;
+mod footprint;
 mod json;
 mod parcel;
 mod read;
@@ -25,16 +27,14 @@ use tokio::task::JoinSet;
 
 pub use request::{Contents, Encoding, Unusable};
 
-/// Decoding takes memory of many times a request's size.
-const DECODED_AT_ONCE: usize = 2;
-/// Of decoded spans that wait for their commit.
+/// Of decoded spans that wait for their commit, and so of a new parcel.
 const WAITING_BYTES_MAX: usize = 2 * request::CONTENTS_BYTES_MAX;
 
 pub struct Receiver {
     platform: Platform,
     catalog: Catalog,
     blobs: Blobs,
-    decoding: Semaphore,
+    decoder: decoder::Decoder,
     waiting_bytes: Semaphore,
     waiting: mpsc::UnboundedSender<commit::Waiting>,
     heads: Mutex<FxHashMap<BlobId, Arc<parcel::Head>>>,
@@ -56,10 +56,10 @@ impl Receiver {
     pub fn start(platform: Platform, blobs: &Blobs, catalog: Catalog, tasks: &mut JoinSet<()>) -> Arc<Self> {
         let (waiting, arrivals) = mpsc::unbounded_channel();
         let receiver = Arc::new(Receiver {
+            decoder: decoder::Decoder::new(platform.machine.clone()),
             platform,
             catalog,
             blobs: blobs.with_class(Class::Bulk),
-            decoding: Semaphore::new(DECODED_AT_ONCE),
             waiting_bytes: Semaphore::new(WAITING_BYTES_MAX),
             waiting,
             heads: Mutex::default(),

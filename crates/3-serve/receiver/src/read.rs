@@ -10,10 +10,12 @@ use parking_lot::Mutex;
 use reqpath_catalog::Parcel;
 use reqpath_otlp::fit::Request;
 use reqpath_otlp::sdk::{Found, SdkSpan, SdkSpans};
+use reqpath_platform::question;
 use reqpath_records::TraceId;
 use reqpath_segments::Bounds;
 use tokio::time::timeout;
 
+use crate::footprint::Kind;
 use crate::parcel::{Entry, Head, Header, PageReader, Table, extents, root_key};
 use crate::request::decode_stored;
 use crate::{Contents, Receiver, text};
@@ -22,12 +24,18 @@ const READS_AT_ONCE: usize = 32;
 const READ_WITHIN: Duration = Duration::from_secs(3);
 /// Of what one look-up finds, as when a client gives all its requests one id.
 const FOUND_BYTES_MAX: usize = 16 << 20;
+/// Beyond an entry's value: its place in a list, and a request's when that is decoded.
+const ENTRY_BYTES: usize = 256;
+/// A span is decoded, placed and shown, each in a copy.
+const SHOWN_COPIES: usize = 3;
 
 struct Lookup<'a> {
     table: Table,
     /// In order, and apart.
     keys: Vec<RangeInclusive<u128>>,
     is_wanted: &'a (dyn Fn(&[u8]) -> bool + Sync),
+    /// What an entry's value will take beyond its own bytes.
+    shown_bytes: fn(&[u8]) -> usize,
     gathered: Mutex<Gathered>,
 }
 
@@ -36,6 +44,7 @@ struct Gathered {
     /// Each with its parcel's place among all.
     entries: Vec<(usize, Entry)>,
     bytes: usize,
+    is_full: bool,
     lacks: Option<String>,
 }
 
@@ -47,11 +56,11 @@ impl<'a> Lookup<'a> {
             *keys = *keys.start()..=if overlaps { *keys.end().max(next.end()) } else { *keys.end() };
             overlaps
         });
-        Lookup { table, keys, is_wanted, gathered: Mutex::default() }
+        Lookup { table, keys, is_wanted, shown_bytes: |_| 0, gathered: Mutex::default() }
     }
 
     fn is_full(&self) -> bool {
-        self.gathered.lock().bytes > FOUND_BYTES_MAX
+        self.gathered.lock().is_full
     }
 
     fn scan(&self, mut page: PageReader, place: usize) -> Result<(), String> {
@@ -62,12 +71,16 @@ impl<'a> Lookup<'a> {
                 continue;
             }
             let mut gathered = self.gathered.lock();
-            if gathered.bytes + bytes > FOUND_BYTES_MAX {
-                gathered.bytes += bytes;
+            if gathered.is_full {
+                break;
+            } else if gathered.bytes + bytes > FOUND_BYTES_MAX {
+                gathered.is_full = true;
                 return Err(format!("they take over {} MiB", FOUND_BYTES_MAX >> 20));
             }
             let value = page.value().map_err(text)?;
             if (self.is_wanted)(&value) {
+                let charged = question::charge(bytes + ENTRY_BYTES + (self.shown_bytes)(&value));
+                charged.inspect_err(|_| gathered.is_full = true).map_err(text)?;
                 gathered.bytes += bytes;
                 gathered.entries.push((place, Entry { key, value }));
             }
@@ -160,6 +173,7 @@ impl SdkSpans for Receiver {
 
     async fn of_traces(&self, ids: &[TraceId], near_ns: RangeInclusive<i64>) -> Found<SdkSpan> {
         let lookup = Lookup::new(|head| &head.traces, ids.iter().map(|id| id.0..=id.0).collect(), &|_| true);
+        let lookup = Lookup { shown_bytes: |entry| SHOWN_COPIES * Kind::Traces.decoded_bytes(entry), ..lookup };
         let distance_ns =
             |Bounds { min, max }| min.saturating_sub(*near_ns.end()).max(near_ns.start().saturating_sub(max));
         self.find(&lookup, |parcel| Some(distance_ns(parcel.start_ns).max(0))).await;

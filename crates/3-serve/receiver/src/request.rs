@@ -12,8 +12,10 @@ use reqpath_otlp::fit::Request;
 use reqpath_otlp::proto::common::v1::InstrumentationScope;
 use reqpath_otlp::proto::resource::v1::Resource;
 use reqpath_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData};
+use reqpath_platform::{Reservation, Shortage};
 use reqpath_segments::Bounds;
 
+use crate::footprint::Kind;
 use crate::json::transcode;
 use crate::parcel::{Entry, PAGE_BYTES, root_key};
 
@@ -22,6 +24,13 @@ const JSON_BYTES_MAX: usize = 4 << 20;
 const SPAN_BYTES_MAX: usize = 256 << 10;
 /// Each trace is stored with its own copy of its resource.
 pub(crate) const CONTENTS_BYTES_MAX: usize = 64 << 20;
+/// Of JSON while it is mended and turned into protobuf.
+const TRANSCODING_BYTES_PER_BYTE: usize = 5;
+/// A span's place in the list by which they are sorted.
+const LISTED_SPAN_BYTES: usize = 64;
+/// A shorter message takes under a megabyte when decoded, whatever it holds.
+const WEIGHED_BYTES_MIN: usize = 8 << 10;
+const UNPACKED_AT_ONCE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
@@ -33,6 +42,13 @@ pub enum Encoding {
 pub enum Unusable {
     Malformed(String),
     TooLarge(usize),
+    Memory(Shortage),
+}
+
+impl From<Shortage> for Unusable {
+    fn from(shortage: Shortage) -> Self {
+        Unusable::Memory(shortage)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -43,6 +59,10 @@ pub struct Contents {
     pub(crate) roots: Vec<Entry>,
     pub(crate) start_ns: Bounds,
     pub(crate) bytes: usize,
+    /// Enough to make a parcel of them.
+    pub(crate) memory: Reservation,
+    /// What decoding holds besides.
+    working_bytes: usize,
     pub spans: u64,
     /// The spans that can never be taken, and why the last cannot.
     pub rejected: u64,
@@ -106,6 +126,12 @@ fn small<T: Message + Default>(bytes: &[u8], what: &str) -> Result<T, String> {
     T::decode(bytes).map_err(|cause| cause.to_string())
 }
 
+/// What decoding a usual request takes. The end of a gzip member states its length, which is only a hint here.
+pub(crate) fn likely_bytes(body: &[u8], is_gzip: bool) -> usize {
+    let stated = body.last_chunk().filter(|_| is_gzip).map(|&end| BODY_BYTES_MAX.min(u32::from_le_bytes(end) as usize));
+    body.len() + stated.map_or(body.len(), |plain_bytes| 2 * plain_bytes)
+}
+
 fn check_ids(span: Span) -> Result<Span, String> {
     let is_id = |id: &[u8], length| id.len() == length && id.iter().any(|&byte| byte != 0);
     let is_sound = is_id(&span.trace_id, 16) && is_id(&span.span_id, 8) && matches!(span.parent_span_id.len(), 0 | 8);
@@ -141,33 +167,67 @@ pub(crate) fn count_stored_spans(entry: &[u8]) -> Result<u64, DecodeError> {
 }
 
 impl Contents {
-    pub fn decode(mut body: Bytes, encoding: Encoding, is_gzip: bool) -> Result<Contents, Unusable> {
+    pub fn decode(body: Bytes, encoding: Encoding, is_gzip: bool) -> Result<Contents, Unusable> {
+        Self::decode_within(body, encoding, is_gzip, Reservation::default())
+    }
+
+    /// The reservation grows if it must, and what is spare of it is given back at the end.
+    pub(crate) fn decode_within(
+        mut body: Bytes,
+        encoding: Encoding,
+        is_gzip: bool,
+        memory: Reservation,
+    ) -> Result<Contents, Unusable> {
         let bytes_max = if encoding == Encoding::Json { JSON_BYTES_MAX } else { BODY_BYTES_MAX };
+        let mut contents = Contents { memory, working_bytes: body.len(), ..Contents::default() };
         if is_gzip {
-            let mut plain = Vec::new();
-            flate2::read::MultiGzDecoder::new(&*body)
-                .take(bytes_max as u64 + 1)
-                .read_to_end(&mut plain)
-                .map_err(malformed)?;
-            body = plain.into();
+            body = contents.unpack(&body, bytes_max + 1)?.into();
         }
         let mut json_complaint = None;
         if body.len() > bytes_max {
             return Err(Unusable::TooLarge(bytes_max));
         } else if encoding == Encoding::Json && !body.is_empty() {
+            contents.reserve(body.len() * TRANSCODING_BYTES_PER_BYTE)?;
             let transcoded = transcode(&String::from_utf8_lossy(&body)).map_err(malformed)?;
             (body, json_complaint) = (transcoded.protobuf.into(), transcoded.complaint);
         }
-        let mut contents = Contents::default();
+        contents.working_bytes = body.len();
         for of_resource in parts(&body, OWNER_TAG) {
             let of_resource = of_resource.map_err(malformed)?;
             let encoded = owner(of_resource).map_err(malformed)?;
-            let resource = small::<Resource>(encoded, "resource");
+            contents.reserve_to_decode(Kind::Resource, encoded)?;
+            let resource = small(encoded, "resource").map(|resource| Request::names_in(&resource));
             for of_scope in parts(of_resource, PARTS_TAG) {
                 contents.add(encoded, resource.as_ref(), of_scope.map_err(malformed)?)?;
             }
         }
+        drop(body);
+        contents.memory.try_resize(contents.bytes + contents.bytes / 2)?;
         Ok(Contents { complaint: json_complaint.unwrap_or(contents.complaint), ..contents })
+    }
+
+    /// For all that it holds, and for so many bytes that it needs for a moment.
+    fn reserve(&mut self, passing_bytes: usize) -> Result<(), Shortage> {
+        let bytes = self.bytes + self.working_bytes + passing_bytes;
+        if bytes > self.memory.bytes() { self.memory.try_resize(bytes + bytes / 32) } else { Ok(()) }
+    }
+
+    fn reserve_to_decode(&mut self, kind: Kind, message: &[u8]) -> Result<(), Shortage> {
+        match (WEIGHED_BYTES_MIN..=SPAN_BYTES_MAX).contains(&message.len()) {
+            true => self.reserve(2 * kind.decoded_bytes(message)),
+            false => Ok(()),
+        }
+    }
+
+    fn unpack(&mut self, packed: &[u8], bytes_max: usize) -> Result<Vec<u8>, Unusable> {
+        let (mut plain, mut reader) = (Vec::new(), flate2::read::MultiGzDecoder::new(packed).take(bytes_max as u64));
+        loop {
+            // A list that grows is there twice for a moment.
+            self.reserve(2 * plain.len() + UNPACKED_AT_ONCE_BYTES)?;
+            if reader.by_ref().take(UNPACKED_AT_ONCE_BYTES as u64).read_to_end(&mut plain).map_err(malformed)? == 0 {
+                return Ok(plain);
+            }
+        }
     }
 
     fn add(
@@ -177,10 +237,12 @@ impl Contents {
         of_scope: &[u8],
     ) -> Result<(), Unusable> {
         let scope = owner(of_scope).map_err(malformed)?;
+        self.reserve_to_decode(Kind::Scope, scope)?;
         let resource = small::<InstrumentationScope>(scope, "scope").and(resource.map_err(String::clone));
         let mut spans = Vec::new();
         for bytes in parts(of_scope, PARTS_TAG) {
             let bytes = bytes.map_err(malformed)?;
+            self.reserve_to_decode(Kind::Span, bytes)?;
             let (resource, span) = match resource.clone().and_then(|it| Ok((it, check_ids(small(bytes, "span")?)?))) {
                 Ok(both) => both,
                 Err(complaint) => {
@@ -188,7 +250,11 @@ impl Contents {
                     continue;
                 }
             };
-            let request = Request::of(resource, &span);
+            self.working_bytes += LISTED_SPAN_BYTES;
+            self.reserve(0)?;
+            // Only a first request is stored with its names, and they may be long.
+            let nameless = Resource::default();
+            let request = Request::of(if Request::is_first(&span) { resource } else { &nameless }, &span);
             (self.spans, self.start_ns) = (self.spans + 1, self.start_ns.union(Bounds::at(request.start_ns)));
             spans.push((request.trace.0, bytes));
             if Request::is_first(&span) {
@@ -210,12 +276,13 @@ impl Contents {
             self.grow(self.bytes + value.len())?;
             self.traces.push(Entry { key, value });
         }
+        self.working_bytes -= spans.len() * LISTED_SPAN_BYTES;
         Ok(())
     }
 
     fn grow(&mut self, bytes: usize) -> Result<(), Unusable> {
         self.bytes = bytes + size_of::<Entry>();
-        if self.bytes > CONTENTS_BYTES_MAX { Err(Unusable::TooLarge(CONTENTS_BYTES_MAX)) } else { Ok(()) }
+        if self.bytes > CONTENTS_BYTES_MAX { Err(Unusable::TooLarge(CONTENTS_BYTES_MAX)) } else { Ok(self.reserve(0)?) }
     }
 
     pub(crate) fn absorb(&mut self, other: Contents) {
@@ -253,7 +320,7 @@ pub(crate) mod tests {
         Span { trace_id: trace.to_be_bytes().into(), span_id: vec![1; 8], name: name.into(), ..Span::default() }
     }
 
-    fn gzip(bytes: &[u8]) -> Bytes {
+    pub fn gzip(bytes: &[u8]) -> Bytes {
         let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
         encoder.write_all(bytes).and_then(|()| encoder.finish()).unwrap().into()
     }

@@ -15,10 +15,12 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use prost::Message;
 use reqpath_access::otlp::{Form, GRPC_PATH, HTTP_PATH};
+use reqpath_blobs::Registry;
 use reqpath_otlp::proto::collector::trace::v1::{ExportTracePartialSuccess, ExportTraceServiceResponse};
+use reqpath_platform::Shortage;
 use serde_json::json;
 
-use crate::{Contents, Encoding, Receiver, Unusable};
+use crate::{Encoding, Receiver, Unusable};
 
 type Failure = (StatusCode, String);
 
@@ -38,12 +40,14 @@ impl Receiver {
                 (message, Encoding::Protobuf, is_gzip(headers, "grpc-encoding")? && is_compressed)
             }
         };
-        let turn = self.decoding.acquire().await;
-        let contents = self.platform.compute_bulk(move || Contents::decode(body, encoding, is_gzip)).await;
-        drop(turn);
+        let contents = self.decoder.decode(body, (encoding, is_gzip), || self.catalog.is_behind()).await;
         let contents = contents.map_err(|unusable| match unusable {
             Unusable::Malformed(cause) => (StatusCode::BAD_REQUEST, cause),
             Unusable::TooLarge(max) => (StatusCode::PAYLOAD_TOO_LARGE, format!("it is over {max} bytes when unpacked")),
+            Unusable::Memory(Shortage::Busy) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "the node is busy with other spans".into())
+            }
+            Unusable::Memory(shortage) => (StatusCode::PAYLOAD_TOO_LARGE, format!("{shortage}; send smaller batches")),
         })?;
         let (rejected, error_message) = (contents.rejected, contents.complaint.clone());
         self.store(contents).await.map_err(|cause| (StatusCode::SERVICE_UNAVAILABLE, cause))?;

@@ -110,7 +110,8 @@ impl Receiver {
         for parcel in parcels {
             inputs.push(self.input(parcel).await?);
         }
-        let merging = self.platform.compute_bulk(move || merge(&inputs, version, 2 * LARGE_BYTES as usize));
+        let merging =
+            self.platform.machine.compute_in_background(move || merge(&inputs, version, 2 * LARGE_BYTES as usize));
         let (Encoded { bytes, head_bytes }, count) = merging.await.map_err(text)?;
         let output = self.blobs.put_replacement(vec![bytes]).await.map_err(text)?;
         let inputs = parcels[..count].iter().map(|parcel| parcel.blob).collect();
@@ -120,7 +121,7 @@ impl Receiver {
     async fn trim(&self, parcel: &Parcel, until_ns: i64) -> Result<(), String> {
         let input = self.input(parcel).await?;
         let Output { encoded: Encoded { bytes, head_bytes }, received_ns, spans_expired } =
-            self.platform.compute_bulk(move || trim(input, until_ns)).await.map_err(text)?;
+            self.platform.machine.compute_in_background(move || trim(input, until_ns)).await.map_err(text)?;
         let output = self.blobs.put_to_free_room(vec![bytes]).await.map_err(text)?;
         // Retention may have been lengthened meanwhile.
         self.catalog.barrier().await.map_err(text)?;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::Request;
 use axum::http::Method;
 use axum::http::header::EXPECT;
@@ -60,7 +60,7 @@ impl Gate {
         Self {
             // One address may speak for a whole fleet: a load balancer, a NAT or the simulator.
             ingest: Limits::new(50_000, 16_384, SHIPMENT_BYTES_MAX),
-            otlp: Limits::new(50_000, 4_096, otlp::BODY_BYTES_MAX),
+            otlp: Limits::new(50_000, 4_096, otlp::BODY_BYTES_MAX).metered(),
             check_ins: Limits::new(50_000, 512, SMALL_BODY_BYTES_MAX),
             reads: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
             control: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
@@ -138,10 +138,7 @@ impl Gate {
         if let (Role::Operator, Ok(caller)) = (needed, caller) {
             request.extensions_mut().insert(caller);
         }
-        let [_turn, mut room] = limits.make_room(request.body())?;
-        *request.body_mut() = limits.read(std::mem::take(request.body_mut())).await?;
-        // gRPC never says its length.
-        drop(room.split(room.num_permits().saturating_sub(request.body().size_hint().lower() as usize)));
+        let _room = limits.read(request.body_mut()).await?;
         let Ok(response) = self.router.clone().oneshot(std::mem::take(request)).await;
         Ok(if is_allowed { response } else { response.status().into_response() })
     }

@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::pin::Pin;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use futures::StreamExt;
+use futures::future::poll_fn;
 use parking_lot::Mutex;
 use reqpath_platform::Memory;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -21,6 +22,7 @@ pub(crate) struct Limits {
     per_second_max: u32,
     body_bytes_max: usize,
     is_patient: bool,
+    reserves_ahead: bool,
     /// When the current second began, and each address's requests since.
     counts: Mutex<(Instant, HashMap<IpAddr, u32>)>,
     requests_free: Semaphore,
@@ -33,6 +35,7 @@ impl Limits {
             per_second_max,
             body_bytes_max,
             is_patient: false,
+            reserves_ahead: true,
             counts: Mutex::new((Instant::now(), HashMap::new())),
             requests_free: Semaphore::new(at_once_max),
             bytes_free: Semaphore::new(BODIES_BYTES_MAX),
@@ -42,6 +45,11 @@ impl Limits {
     /// A body may then take any time, as long as it keeps coming.
     pub fn patient(self) -> Self {
         Self { is_patient: true, ..self }
+    }
+
+    /// A body then takes room only for the bytes that have come, so that slow senders cannot shut the others out.
+    pub fn metered(self) -> Self {
+        Self { reserves_ahead: false, ..self }
     }
 
     /// Keeps all bodies together to a share of the node's memory, with room for the largest and some small ones.
@@ -65,30 +73,35 @@ impl Limits {
         }
     }
 
-    /// A body that does not say its length counts as the largest allowed.
-    pub fn make_room(&self, body: &Body) -> Result<[SemaphorePermit<'_>; 2], Refusal> {
-        let bytes = body.size_hint().exact().unwrap_or(self.body_bytes_max as u64);
-        if bytes > self.body_bytes_max as u64 {
+    /// Replaces the body with all of its bytes, and gives its turn and its room. One that does not say its length, as
+    /// none of gRPC's does, takes room as it comes.
+    pub async fn read(&self, body: &mut Body) -> Result<[SemaphorePermit<'_>; 2], Refusal> {
+        let stated_bytes = body.size_hint().lower().try_into().unwrap_or(usize::MAX);
+        if stated_bytes > self.body_bytes_max {
             return Err(self.too_large());
         }
-        let room = self.requests_free.try_acquire().ok().zip(self.bytes_free.try_acquire_many(bytes as u32).ok());
-        room.map(<[_; 2]>::from).ok_or(Refusal::Busy)
-    }
-
-    pub async fn read(&self, body: Body) -> Result<Body, Refusal> {
-        let mut whole = Vec::with_capacity(body.size_hint().lower() as usize);
-        let mut parts = body.into_data_stream();
-        let mut deadline = Instant::now() + BODY_WITHIN;
-        while let Some(part) = timeout_at(deadline, parts.next()).await.map_err(|_| Refusal::BrokenBody)? {
-            whole.extend_from_slice(&part.map_err(|_| Refusal::BrokenBody)?);
-            if whole.len() > self.body_bytes_max {
+        let take = |bytes: usize| self.bytes_free.try_acquire_many(bytes as u32).map_err(|_| Refusal::Busy);
+        let (turn, mut room) = (self.requests_free.try_acquire().map_err(|_| Refusal::Busy)?, take(stated_bytes)?);
+        if !self.reserves_ahead {
+            drop(room.split(stated_bytes));
+        }
+        let (mut whole, mut deadline) = (Vec::with_capacity(room.num_permits()), Instant::now() + BODY_WITHIN);
+        while let Some(frame) = timeout_at(deadline, poll_fn(|context| Pin::new(&mut *body).poll_frame(context)))
+            .await
+            .map_err(|_| Refusal::BrokenBody)?
+        {
+            let part = frame.map_err(|_| Refusal::BrokenBody)?.into_data().unwrap_or_default();
+            if whole.len() + part.len() > self.body_bytes_max {
                 return Err(self.too_large());
             }
+            room.merge(take((whole.len() + part.len()).saturating_sub(room.num_permits()))?);
+            whole.extend_from_slice(&part);
             if self.is_patient {
                 deadline = Instant::now() + BODY_WITHIN;
             }
         }
-        Ok(whole.into())
+        *body = whole.into();
+        Ok([turn, room])
     }
 
     fn too_large(&self) -> Refusal {
@@ -98,6 +111,8 @@ impl Limits {
 
 #[cfg(test)]
 mod tests {
+    use futures::StreamExt;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -110,7 +125,7 @@ mod tests {
             Body::from_stream(futures::stream::iter(0..9).then(part))
         };
         let (usual, patient) = (Limits::new(1, 1, 9), Limits::new(1, 1, 9).patient());
-        assert!(patient.read(with_pauses(20)).await.is_ok());
-        assert!(patient.read(with_pauses(40)).await.is_err() && usual.read(with_pauses(20)).await.is_err());
+        assert!(patient.read(&mut with_pauses(20)).await.is_ok());
+        assert!(patient.read(&mut with_pauses(40)).await.is_err() && usual.read(&mut with_pauses(20)).await.is_err());
     }
 }

@@ -1,12 +1,15 @@
 //! The gate's checks and limits, without sockets.
 
 use std::net::IpAddr;
+use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes, HttpBody};
 use axum::http::Request;
 use axum::{Router, routing};
+use hyper::body::{Frame, SizeHint};
 use reqpath_access::{Gate, REFUSED_REQUESTS};
 
 fn gate() -> Gate {
@@ -91,4 +94,45 @@ async fn a_refusal_of_the_query_api_is_json_like_its_other_errors() {
     let request = Request::get("/api/v1/status").header("host", "rebound.example").body(Body::empty()).unwrap();
     let answer = gate().handle([127, 0, 0, 1].into(), request).await;
     assert!(axum::body::to_bytes(answer.into_body(), 1000).await.unwrap().starts_with(br#"{"error":"#));
+}
+
+/// It says this length, gives a kilobyte, and stalls.
+struct Stalled(Option<u64>, bool);
+
+impl HttpBody for Stalled {
+    type Data = Bytes;
+    type Error = std::io::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, _: &mut Context) -> Poll<Option<std::io::Result<Frame<Bytes>>>> {
+        match std::mem::replace(&mut self.1, true) {
+            true => Poll::Pending,
+            false => Poll::Ready(Some(Ok(Frame::data(vec![0; 1024].into())))),
+        }
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.map(SizeHint::with_exact).unwrap_or_default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_senders_of_otlp_hold_only_the_room_of_what_they_have_sent() {
+    let gate = gate();
+    let send = async |body| status(&gate, 1, "POST /v1/traces", &[], body).await;
+    let meanwhile = async |slow: Vec<Body>| {
+        let later = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            send(vec![0; 16 << 20].into()).await
+        };
+        tokio::join!(futures::future::join_all(slow.into_iter().map(send)), later).1
+    };
+    for length in [None, Some(16 << 20)] {
+        assert_eq!(meanwhile((0..100).map(|_| Body::new(Stalled(length, false))).collect()).await, 200);
+    }
+    let most = Bytes::from(vec![0; 15 << 20]);
+    let nearly_whole = |_| {
+        let first = futures::stream::iter([Ok::<_, std::io::Error>(most.clone())]);
+        Body::from_stream(futures::StreamExt::chain(first, futures::stream::pending()))
+    };
+    assert_eq!(meanwhile((0..34).map(nearly_whole).collect()).await, 503);
 }

@@ -116,6 +116,11 @@ pub trait Machine: Send + Sync + 'static {
         self.spawn_compute(work);
     }
 
+    /// For work that captured traces must never wait for. Its threads are its own, and give way to linking's.
+    fn spawn_background(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_bulk(work);
+    }
+
     /// Where small tasks with short deadlines run, so that they never queue behind bulk work.
     fn urgent_runtime(&self) -> tokio::runtime::Handle {
         tokio::runtime::Handle::current()
@@ -142,6 +147,20 @@ impl Platform {
     /// For linking, compaction, large scans and other work that takes more than tens of milliseconds.
     pub async fn compute_bulk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         result_of(work, |work| self.machine.spawn_bulk(work)).await
+    }
+}
+
+impl dyn Machine {
+    /// For SDKs' spans. The work is left out if its caller leaves before it begins. Otherwise it runs to its end, so
+    /// it must own the turns and the memory that it uses.
+    pub async fn compute_in_background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, result) = tokio::sync::oneshot::channel();
+        self.spawn_background(Box::new(move || {
+            if !done.is_closed() {
+                drop(done.send(work()));
+            }
+        }));
+        result.await.expect("compute work panicked")
     }
 }
 

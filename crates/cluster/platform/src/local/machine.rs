@@ -5,7 +5,7 @@ use procfs::{CurrentSI, KernelStats};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use super::reading_threads;
+use super::reading::{LOW_NICENESS, reading_threads};
 use crate::{Machine, Memory, MemoryBudget, Priority, ProcessorTime, Uptime};
 
 /// A thread that mostly sleeps gets a core as soon as it wakes, however busy the other threads are.
@@ -21,6 +21,7 @@ static CORES: LazyLock<usize> = LazyLock::new(|| {
 
 static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute", || ()));
 static BULK: LazyLock<Runtime> = LazyLock::new(|| pool("bulk", || lower_thread_priority(5)));
+static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| pool("background", || lower_thread_priority(LOW_NICENESS)));
 static QUERIES: LazyLock<[Runtime; 2]> = LazyLock::new(|| {
     [
         reading_threads("query", Priority::Usual, *CORES),
@@ -117,6 +118,10 @@ impl Machine for LocalMachine {
 
     fn spawn_bulk(&self, work: Box<dyn FnOnce() + Send>) {
         BULK.spawn_blocking(work);
+    }
+
+    fn spawn_background(&self, work: Box<dyn FnOnce() + Send>) {
+        BACKGROUND.spawn_blocking(work);
     }
 
     fn urgent_runtime(&self) -> Handle {

@@ -8,7 +8,7 @@ use super::machine::lower_thread_priority;
 use crate::Priority;
 
 /// Below linking's. A lower priority still would let a thread keep a lock from ingest for long, while it waits for a core.
-const LOW_NICENESS: i32 = 10;
+pub(super) const LOW_NICENESS: i32 = 10;
 
 thread_local! {
     static READING: Cell<Option<Priority>> = const { Cell::new(None) };
