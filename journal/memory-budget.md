@@ -20,4 +20,10 @@ The others were weighed on paper, and not built.
 **Large answers.** Jaeger's searches are encoded a trace at a time, as the reader takes them, so they hold 400 bytes for a span and not 3,000.
 An export is not streamed. Behind a proxy that speaks HTTP/1.0, lines that broke off would pass for a whole page, whose cursor is in its head. Its pages are made shorter instead, and take at most half of the readers' share.
 
-**Not reserved.** Roll-ups have their own bounds, and alerting depends on them, so they are never refused.
+**Readers and SDKs** have a share each within the whole, so that neither can starve the other. Small requests have room of their own, so that ordinary questions get through beside large ones.
+
+**Fixed buffers** that follow the limit are in one table, `platform/src/buffers.rs`, and a test adds them up: 113 MiB on a node of 256. Running sums joined them, at a sixteenth.
+
+**The storm.** In `.ci/checks/memory`, 48 callers draw queries, exports and OTLP bodies for 20 s. A node of 512 MiB reached 379 MiB, from 233 before the storm, and one of 256 MiB reached 241, from 210.
+
+**Not reserved.** Roll-ups have their own bounds, and alerting depends on them, so they are never refused. Nor are the merging of parcels, agents' check-ins, and the bodies of restores and rules.

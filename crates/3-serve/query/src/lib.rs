@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use reqpath_blobs::{Blobs, Peer, Registry};
 use reqpath_catalog::Catalog;
 use reqpath_platform::hedge::Budget;
-use reqpath_platform::{Consumer, MemoryBudget, Platform, Priority, Reservation, Service, owned, question};
+use reqpath_platform::{Buffer, Consumer, MemoryBudget, Platform, Priority, Reservation, Service, owned, question};
 use reqpath_store::{BlockStamp, Engine, Reader};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -26,7 +26,6 @@ use tokio::task::JoinSet;
 pub use dispatch::Cluster;
 pub use reqpath_catalog::Retention;
 
-const CACHE_BYTES: usize = 512 << 20;
 /// A node refuses more tasks than this at once. Look-ups and short sums are counted apart from the others.
 const TASKS_MAX: usize = 256;
 /// What a member's cell costs the node that is asked, and the part of its memory that one sum may take.
@@ -37,7 +36,7 @@ pub type ClusterTraces = Engine<Cluster>;
 
 /// Serves the other nodes' queries too. Compaction and retention run in `tasks`, and never end.
 pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut JoinSet<()>) -> Arc<ClusterTraces> {
-    let cache_bytes = platform.machine.memory().allot(CACHE_BYTES, 12);
+    let cache_bytes = platform.machine.memory().allot(Buffer::QueryCache);
     let node = Arc::new(Node {
         reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone(), platform.disk.clone())), cache_bytes),
         memory: platform.machine.memory_budget(),
@@ -90,7 +89,7 @@ impl Node {
     }
 
     fn members_max(&self) -> usize {
-        self.platform.machine.memory().allot(usize::MAX, MEMBERS_SHARE) / MEMBER_BYTES
+        (self.platform.machine.memory().limit_bytes / MEMBERS_SHARE) as usize / MEMBER_BYTES
     }
 
     /// Of the question that the caller answers, or else of a request of its own.

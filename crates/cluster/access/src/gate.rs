@@ -12,7 +12,7 @@ use axum::http::Method;
 use axum::http::header::EXPECT;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
-use reqpath_platform::Memory;
+use reqpath_platform::{Buffer, Memory};
 use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
 use reqpath_rollout::{CHECK_IN_PATH, RULES_ORDER_PATH};
 use tower::ServiceExt;
@@ -75,7 +75,8 @@ impl Gate {
 
     /// A fleet that comes back from an outage sends its largest shipments all at once.
     pub(crate) fn fit_into(&mut self, memory: Memory) {
-        [&mut self.ingest, &mut self.otlp].into_iter().for_each(|limits| limits.fit_into(memory));
+        self.ingest.limit_all_bodies(memory.allot(Buffer::ShipmentBodies));
+        self.otlp.limit_all_bodies(memory.allot(Buffer::OtlpBodies));
     }
 
     pub(crate) fn keys(&self) -> Option<&Keys> {

@@ -8,7 +8,6 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use futures::future::poll_fn;
 use parking_lot::Mutex;
-use reqpath_platform::Memory;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
@@ -52,9 +51,8 @@ impl Limits {
         Self { reserves_ahead: false, ..self }
     }
 
-    /// Keeps all bodies together to a share of the node's memory, with room for the largest and some small ones.
-    pub fn fit_into(&mut self, memory: Memory) {
-        let bytes = memory.allot(BODIES_BYTES_MAX, 16).max(self.body_bytes_max + self.body_bytes_max / 2);
+    pub fn limit_all_bodies(&mut self, bytes: usize) {
+        assert!(bytes > self.body_bytes_max, "the largest body must fit");
         self.bytes_free = Semaphore::new(bytes);
     }
 

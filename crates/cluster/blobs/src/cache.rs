@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use reqpath_platform::Memory;
+use reqpath_platform::{Buffer, Memory};
 
 use crate::BlobId;
 
-const BYTES_MAX: usize = 64 << 20;
 /// A node that is behind reads log objects a minute late, and a small read from the disk costs a whole block.
 const BLOBS_MAX: usize = 8192;
 
@@ -23,7 +22,7 @@ pub(crate) struct Cache {
 impl Cache {
     pub fn new(memory: Memory) -> Self {
         Cache {
-            bytes_max: memory.allot(BYTES_MAX, 32),
+            bytes_max: memory.allot(Buffer::BlobCache),
             blobs: BTreeMap::new(),
             queue: VecDeque::new(),
             queued_bytes: 0,

@@ -5,6 +5,7 @@
 //! tasks with [`spawn`], draws randomness from [`Machine::random`], writes `biased;` in each `select!`, and never
 //! iterates a randomly seeded map.
 
+mod buffers;
 mod disk;
 pub mod duration;
 pub mod hedge;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use buffers::Buffer;
 pub use disk::Disk;
 pub use local::{
     LocalDisk, LocalMachine, PeerTls, Place, Places, TRAFFIC, TcpNetwork, is_dialled_by_node, listen, note_path,

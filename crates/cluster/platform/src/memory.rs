@@ -43,11 +43,6 @@ impl Memory {
     pub fn free_bytes(self) -> u64 {
         self.limit_bytes.saturating_sub(self.used_bytes)
     }
-
-    /// The size of a cache or queue that would like `bytes`, and may have one in so many parts of the limit.
-    pub fn allot(self, bytes: usize, parts: u64) -> usize {
-        bytes.min((self.limit_bytes / parts).try_into().unwrap_or(usize::MAX))
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

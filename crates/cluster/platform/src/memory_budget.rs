@@ -102,8 +102,12 @@ impl MemoryBudget {
         Reservation { account: Some(Arc::new(account)), bytes: 0 }
     }
 
+    pub fn memory(&self) -> Memory {
+        (self.0.read)()
+    }
+
     pub fn request_bytes_max(&self) -> usize {
-        (self.0.read)().thirty_seconds(REQUEST_SHARE)
+        self.memory().thirty_seconds(REQUEST_SHARE)
     }
 
     pub fn reserved_bytes(&self, consumer: Consumer) -> usize {
@@ -113,7 +117,7 @@ impl MemoryBudget {
 
     /// For work that can be done in pieces of any size. It leaves half of the consumer's share to work that cannot.
     pub fn spare_bytes(&self, consumer: Consumer) -> usize {
-        let (memory, held) = ((self.0.read)(), *self.0.held.lock());
+        let (memory, held) = (self.memory(), *self.0.held.lock());
         (large_bytes_max(memory, held, consumer) / 2).saturating_sub(held[consumer as usize].large_bytes)
     }
 }

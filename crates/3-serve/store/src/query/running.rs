@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use futures::future::{join, join_all};
+use reqpath_platform::Buffer;
 use reqpath_records::SECOND_NS;
 
 use super::task::Work;
@@ -19,7 +20,6 @@ const QUESTION_SLICES_MAX: i64 = 60;
 const KEPT_FOR_NS: i64 = 60 * SECOND_NS;
 /// It would be quicker to begin anew than to read more.
 const NEW_SEGMENTS_MAX: usize = 4_096;
-const BYTES_MAX: usize = 96 << 20;
 /// After a failure, questions go straight to the digests for this long, and do not wait twice for what is out of reach.
 const PAUSE_NS: i64 = 30 * SECOND_NS;
 
@@ -147,7 +147,8 @@ impl<B: Backend> Engine<B> {
             None => self.backend.table(&mut plan).await?,
         };
         if let Some(update) = update
-            && (self.update(&mut sums, update).await.is_none() || sums.slices.bytes() > BYTES_MAX)
+            && (self.update(&mut sums, update).await.is_none()
+                || sums.slices.bytes() > self.backend.memory_budget().memory().allot(Buffer::RunningSums))
         {
             sums.pause(now_ns);
         }
