@@ -1,12 +1,13 @@
 //! From the text that someone gives as an id to its traces, or to why there are none.
 
+use reqpath_platform::question;
 use reqpath_records::{Fingerprint, MILLISECOND_NS, Trace, TraceId};
 use reqpath_store::{Filter, KeyQuery, Partial};
 
 use super::tally::whole;
 use super::{Absence, AbsenceCause, Selection};
 use crate::problem::Problem;
-use crate::reads::Unread;
+use crate::reads::{Unread, shown_bytes};
 use crate::sources::Sources;
 use crate::status_snapshot::StatusSnapshot;
 use crate::text::counted;
@@ -74,8 +75,8 @@ impl Sources {
 
     /// By our own id, or else by another tracer's. Room to show it is charged too.
     pub(crate) async fn trace(&self, id: TraceId, keys: &HashKeys) -> Result<Trace, Problem> {
-        let trace = self.find_trace(id, keys).await?;
-        reqpath_platform::question::charge_patiently(crate::reads::shown_bytes(&trace)).await?;
+        let trace = question::briefly(self.find_trace(id, keys)).await?;
+        question::charge_patiently(shown_bytes(&trace)).await?;
         Ok(trace)
     }
 
