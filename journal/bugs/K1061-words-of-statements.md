@@ -20,3 +20,5 @@ Statements of Transact-SQL are parted at its reserved words (`sql/batch.rs`), an
 
 **Tests,** in `wire/src/sql/tests.rs`: `a_tenant_is_hidden_wherever_it_stands_and_tenants_stay_apart`, `no_drawn_word_leaves_from_any_place_of_a_statement`, `a_batch_needs_no_semicolons` and `an_amount_of_money_is_a_literal`.
 `what_mappers_write_stays_readable` guards against hiding everything.
+
+**The fix's tester** (a model) found that 17 columns `order_…` used up the hashes of their place, so that two tables became `order_{id}`. Columns now have no such bound and take no part in it: `columns_take_no_names_from_tables`.

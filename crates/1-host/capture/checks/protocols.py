@@ -96,7 +96,9 @@ class Comparison:
             span["method"] for span in spans if re.fullmatch(r"UPDATE \{[0-9a-f]{6}\}_branches", span["method"])
         }
         statements = Counter(span["statement"] for span in spans if span["method"] == update)
-        expect(statements, {f"{update} SET bbalance = bbalance + ? WHERE bid = ?": 120}, "statements")
+        # Nor has any the column `bbalance`.
+        (column,) = set(re.findall(r" SET (\{[0-9a-f]{6}\})", " ".join(statements)))
+        expect(statements, {f"{update} SET {column} = {column} + ? WHERE bid = ?": 120}, "statements")
         return f"{len(spans)} calls agree on verb, outcome and end time"
 
     def mysql(self) -> str:

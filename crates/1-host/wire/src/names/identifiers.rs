@@ -93,7 +93,8 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, words: &mut Word
             _ if is_compound(part, spelling) => Shown::Plainly,
             _ => show(part, place),
         };
-        let is_bounded = !main.contains(&offset) || spelling == Spelling::Key;
+        // A wide table has many like columns, and they are no values.
+        let is_bounded = !main.contains(&offset) && spelling != Spelling::Column || spelling == Spelling::Key;
         if shown == Shown::Hashed
             && is_bounded
             && !words.admits([&out.as_bytes()[start..], ending(text, offset + part.len())], part)
@@ -323,6 +324,14 @@ mod tests {
             (0..5000).map(|_| name(&format!("jobs.{}", coined(random)), Spelling::Resource, words)),
         );
         assert!(names.len() == 17 && names.contains("jobs.{id}"), "{names:?}");
+    }
+
+    #[test]
+    fn columns_take_no_names_from_tables() {
+        let (random, words) = (&mut SmallRng::seed_from_u64(9), &mut keyed());
+        let columns = (0..60).map(|_| name(&format!("order_{}", coined(random)), Spelling::Column, words));
+        assert_eq!(BTreeSet::from_iter(columns).len(), 60);
+        assert_eq!(outline(&name("order_zqdtl", Spelling::Resource, words)), "order_#");
     }
 
     #[test]
