@@ -14,3 +14,5 @@ A server that has closed its listener passes for a client, if its connection is 
 **Cost.** Up to eight look-ups of a socket for each connection that is joined midway, once.
 
 **Tests.** `an_old_connection_to_a_high_port_is_read_as_its_socket_says` and `each_socket_tells_which_end_it_is`.
+
+**The fix's tester** (a model) found pools on a container's `::1` still backwards, as only `127.0.0.1` was tried for its loopback. Both are now.

@@ -120,8 +120,9 @@ impl Sockets {
     /// A socket whose port nobody listens on was not accepted, so it has connected.
     pub fn role(&self, local: Endpoint, remote: Endpoint) -> Option<Kind> {
         // Within a container, its own address stands for its loopback.
-        let on_loopback = |end: Endpoint| Endpoint::new(Ipv4Addr::LOCALHOST.into(), end.port);
-        let inner = (local.octets == remote.octets).then(|| [local, remote].map(on_loopback));
+        let loopbacks = [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()];
+        let loopbacks = loopbacks.into_iter().filter(|_| local.octets == remote.octets);
+        let inner = loopbacks.map(|loopback| [local, remote].map(|end| Endpoint::new(loopback, end.port)));
         [[local, remote]].into_iter().chain(inner).find_map(|[local, remote]| match self.listener(local, 0) {
             Some(_) => Some(Kind::Server),
             None => (self.connection(local, remote) != Found::Gone).then_some(Kind::Client),
@@ -286,11 +287,17 @@ mod tests {
 
     #[test]
     fn each_socket_tells_which_end_it_is() {
-        let (sockets, listener) = (Sockets::open().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let [from, to] = [client.local_addr(), client.peer_addr()].map(|it| it.unwrap().to_string().parse().unwrap());
-        assert_eq!([sockets.role(from, to), sockets.role(to, from)], [Some(Kind::Client), Some(Kind::Server)]);
-        assert_eq!(sockets.role(from, "127.0.0.9:9".parse().unwrap()), None);
+        let sockets = Sockets::open().unwrap();
+        for listener in ["127.0.0.1:0", "[::1]:0"].into_iter().filter_map(|at| TcpListener::bind(at).ok()) {
+            let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let ends = [client.local_addr(), client.peer_addr()].map(Result::unwrap);
+            // The second is how a container's loopback is reported.
+            for address in [ends[0].ip(), [192, 0, 2, 1].into()] {
+                let [from, to] = ends.map(|end| Endpoint::new(address, end.port()));
+                assert_eq!([sockets.role(from, to), sockets.role(to, from)], [Some(Kind::Client), Some(Kind::Server)]);
+                assert_eq!(sockets.role(from, "127.0.0.9:9".parse().unwrap()), None);
+            }
+        }
     }
 
     #[test]
