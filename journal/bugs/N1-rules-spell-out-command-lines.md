@@ -17,3 +17,12 @@ A muting rule whose `command` is plainly about arguments cannot be judged, so it
 **Cost.** A cluster's rule that told two processes apart by an argument no longer applies by default, nor does one that mutes by a bare word among the arguments. The changelog has the step.
 
 **Tests.** `the_cluster_learns_of_arguments_only_if_the_host_allows_it` and `a_programs_words_hold_none_of_its_arguments`.
+
+## What the fix's tester found
+
+An independent tester (a model) broke the first version in two ways.
+
+| Found | Cause | Change |
+| --- | --- | --- |
+| Five of seven muting rules missed their script, such as `server.py`, and TLS was read | The script was looked up again by the service's name, which may be its folder's | It is the word at which the runtime's own grammar finds it, and the program is taken as it was typed |
+| `command = "python3 secretd.py"` muted the whole host | Any space was taken for the start of arguments | The rule's program and scripts must fit, and only its other words are taken on trust |

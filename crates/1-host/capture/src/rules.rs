@@ -11,6 +11,8 @@ use reqpath_wire::{IdRules, RoutePattern};
 use serde::Deserialize;
 
 use crate::Labels;
+#[cfg(target_os = "linux")]
+use crate::live::naming::is_script;
 
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -338,8 +340,11 @@ impl ServiceRule {
     /// Whether it asks about arguments that it may not see, and all else fits.
     #[cfg(target_os = "linux")]
     fn may_apply_to(&self, subject: &Subject) -> bool {
-        let is_of_arguments = |text: &String| text.starts_with('-') || text.contains([' ', '=']);
-        self.trust != Trust::Whole && self.command.as_ref().is_some_and(is_of_arguments) && self.fits_place(subject)
+        let Some(text) = self.command.as_ref().filter(|_| self.trust != Trust::Whole) else { return false };
+        let is_option = |word: &str| word.starts_with('-') || word.contains('=');
+        let names_program = |&(place, word): &(usize, &str)| !is_option(word) && (place == 0 || is_script(word));
+        let (program, others): (Vec<_>, Vec<_>) = text.split_whitespace().enumerate().partition(names_program);
+        !others.is_empty() && program.iter().all(|(_, word)| subject.program.contains(word)) && self.fits_place(subject)
     }
 
     fn fits_place(&self, subject: &Subject) -> bool {
@@ -402,7 +407,11 @@ mod tests {
                 assert_eq!(effect(own, "hunter", probes), effect(own, "wrong", probes));
                 assert_eq!(effect(own, "=hunter", probes), effect(own, "=wrong", probes));
             }
-            assert_eq!(effect(own, "--password", false), (None, true));
+            for (command, is_muted) in
+                [("--password", true), ("app.py serve", true), ("other.py serve", false), ("-u other.py", false)]
+            {
+                assert_eq!(effect(own, command, false), (None, is_muted), "{command}");
+            }
         }
         assert_eq!(effect("", "app.py", true), (Some("hit"), false));
         assert_eq!(effect("cluster_may_reveal = true", "hunter", true), (Some("hit"), false));

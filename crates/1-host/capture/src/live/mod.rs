@@ -18,7 +18,7 @@ mod interfaces;
 mod labelling;
 mod muting;
 mod names;
-mod naming;
+pub(crate) mod naming;
 mod neighbours;
 mod netlink;
 mod owners;

@@ -17,6 +17,7 @@ mod titles;
 use std::path::{Path, PathBuf};
 
 pub(super) use self::kubernetes::Pod;
+pub(crate) use self::paths::is_script;
 pub(super) use self::proxies::is_sidecar;
 pub(super) use self::titles::program;
 
@@ -53,16 +54,19 @@ impl Facts {
 
     /// The words of its command line that its name is made from: the program and its script, with their folders.
     pub fn program_words(&self) -> String {
+        let words = self.words();
+        // With a `#!` line, those are the interpreter and the script.
+        let leading = self.arguments.iter().take(self.arguments.len().saturating_sub(words.len()));
+        let is_path = |word: &&str| paths::is_plain(word) && !word.starts_with('-') && self.title().is_none();
+        let mut shown = Vec::from_iter(leading.map(String::as_str).filter(is_path));
+        shown.extend(runtimes::script_word(self.program(), &words));
         let script = self.script();
-        let file_of = |name: &str| {
-            let is_path = |word: &str| word.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/._-".contains(&byte));
-            let bears_name = |part: &str| {
-                part.strip_prefix(name).is_some_and(|rest| ["", ".", "-"].contains(&&rest[..rest.len().min(1)]))
-            };
-            let is_file = |word: &&str| is_path(word) && !word.starts_with('-') && word.split('/').any(bears_name);
-            self.arguments.iter().map(String::as_str).find(is_file).unwrap_or(name).to_owned()
-        };
-        Vec::from_iter([self.program()].into_iter().chain(script.as_deref()).map(file_of)).join(" ")
+        for name in [self.program()].into_iter().chain(script.as_deref()) {
+            if !shown.iter().any(|word| word.contains(name)) {
+                shown.push(name);
+            }
+        }
+        shown.join(" ")
     }
 
     /// The pod's name, or the container's short id.

@@ -17,7 +17,7 @@ const VAGUE_NAMES: &str = "main index app apps application server service __main
 const CLASSIFIERS: [&str; 8] =
     ["-jar-with-dependencies", "-all", "-fat", "-shaded", "-exec", "-runner", "-standalone", "-assembly"];
 
-pub(super) fn is_script(word: &str) -> bool {
+pub(crate) fn is_script(word: &str) -> bool {
     word.rsplit_once('.').is_some_and(|(_, ending)| is_among(ending, SCRIPT_ENDINGS))
 }
 

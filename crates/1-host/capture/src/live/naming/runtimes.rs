@@ -117,7 +117,50 @@ pub(super) fn without_version(program: &str) -> &str {
 }
 
 pub(super) fn is_known(program: &str) -> bool {
-    RUNTIMES.iter().any(|runtime| is_among(without_version(program), runtime.names))
+    Runtime::of(program).is_some()
+}
+
+enum Target<'a> {
+    /// With the option that it is the value of, if any, and the words behind it.
+    At {
+        option: &'a str,
+        word: &'a str,
+        rest: &'a [&'a str],
+    },
+    Unclear,
+}
+
+impl Runtime {
+    fn of(program: &str) -> Option<&'static Runtime> {
+        RUNTIMES.iter().find(|runtime| is_among(without_version(program), runtime.names))
+    }
+
+    /// `None` if it runs no file.
+    fn target<'a>(&'a self, program: &str, arguments: &'a [&'a str]) -> Option<Target<'a>> {
+        let (mut words, mut commands) = (self.grammar.read(arguments), self.commands);
+        let (option, word) = loop {
+            match words.next()? {
+                Word::Option { name, .. } if is_among(name, self.inline) => return None,
+                Word::Option { name, value } if is_among(name, self.targets) => break (name, value),
+                // PHP then reads its script from the standard input.
+                Word::Separator if self.names == "php" => return None,
+                Word::Separator if words.rest.first()?.starts_with('-') => return None,
+                Word::Option { .. } | Word::Separator => {}
+                // Node.js itself has no commands, so its script may be called `start`.
+                Word::Operand(word) if is_among(word, commands) && !program.starts_with("node") => commands = "",
+                Word::Operand(target) => break ("", target),
+                Word::Unclear => return Some(Target::Unclear),
+            }
+        };
+        Some(Target::At { option, word, rest: words.rest })
+    }
+}
+
+/// The path, module or class that a runtime runs, as it was typed. A bare word might be an argument.
+pub(super) fn script_word<'a>(program: &str, arguments: &'a [&'a str]) -> Option<&'a str> {
+    let Target::At { option, word, .. } = Runtime::of(program)?.target(program, arguments)? else { return None };
+    (is_plain(word) && (!option.is_empty() || program == "java" || is_script(word) || word.contains('/')))
+        .then_some(word)
 }
 
 /// `arguments` are those after the program's own name.
@@ -125,23 +168,12 @@ pub(super) fn name(program: &str, arguments: &[&str], facts: &Facts) -> Option<S
     if program.starts_with("beam") {
         return erlang_node(arguments);
     }
-    let Some(runtime) = RUNTIMES.iter().find(|runtime| is_among(without_version(program), runtime.names)) else {
+    let Some(runtime) = Runtime::of(program) else {
         return app_servers::name(program, arguments, facts);
     };
-    let (mut words, mut commands) = (runtime.grammar.read(arguments), runtime.commands);
-    let (option, target) = loop {
-        match words.next()? {
-            Word::Option { name, .. } if is_among(name, runtime.inline) => return None,
-            Word::Option { name, value } if is_among(name, runtime.targets) => break (name, value),
-            // PHP then reads its script from the standard input.
-            Word::Separator if runtime.names == "php" => return None,
-            Word::Separator if words.rest.first()?.starts_with('-') => return None,
-            Word::Option { .. } | Word::Separator => {}
-            // Node.js itself has no commands, so its script may be called `start`.
-            Word::Operand(word) if is_among(word, commands) && !program.starts_with("node") => commands = "",
-            Word::Operand(target) => break ("", target),
-            Word::Unclear => return facts.folder_name(),
-        }
+    let (option, target, rest) = match runtime.target(program, arguments)? {
+        Target::At { option, word, rest } => (option, word, rest),
+        Target::Unclear => return facts.folder_name(),
     };
     // Java reads further arguments from `@file`, and the main class may be among them.
     if !is_plain(target) || target.starts_with('@') {
@@ -153,7 +185,7 @@ pub(super) fn name(program: &str, arguments: &[&str], facts: &Facts) -> Option<S
     if option.is_empty() && program != "java" && !is_script(target) && !target.contains('/') && is_absent {
         return facts.folder_name();
     }
-    if let Some(app) = (program == "java").then(|| java_servers::name(target, arguments, words.rest, facts)).flatten() {
+    if let Some(app) = (program == "java").then(|| java_servers::name(target, arguments, rest, facts)).flatten() {
         return Some(app);
     }
     let file = Path::new(target).file_stem().and_then(|stem| stem.to_str());
@@ -162,10 +194,10 @@ pub(super) fn name(program: &str, arguments: &[&str], facts: &Facts) -> Option<S
             return java_class(target, arguments, facts);
         }
         "-m" if target.split('.').all(is_vague) => None,
-        "-m" => name(target, words.rest, facts).or(Some(target.to_owned())),
-        _ if target.contains("node_modules/") => file.and_then(|tool| name(tool, words.rest, facts)),
+        "-m" => name(target, rest, facts).or(Some(target.to_owned())),
+        _ if target.contains("node_modules/") => file.and_then(|tool| name(tool, rest, facts)),
         _ => {
-            let tool = target.rsplit('/').next().and_then(|tool| name(tool, words.rest, facts));
+            let tool = target.rsplit('/').next().and_then(|tool| name(tool, rest, facts));
             tool.or_else(|| script_name(target, &facts.working_folder))
         }
     };

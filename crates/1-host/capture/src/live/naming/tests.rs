@@ -340,9 +340,13 @@ fn a_programs_words_hold_none_of_its_arguments() {
     for (line, words) in [
         ("python3.11 -u /opt/billing.py --password billing.hunter2", "python3.11 /opt/billing.py"),
         ("java -Dkey=ledger.x -jar /srv/ledger.jar db://root:hunter2@db/ledger", "java /srv/ledger.jar"),
+        ("node srv/@acme/pins-1.4+b7/index.js hunter2", "node srv/@acme/pins-1.4+b7/index.js"),
+        ("python3 server.py hunter2", "python3 server.py cart"),
         ("python3 -c print('secret')", "python3"),
         ("redis-server --requirepass hunter2", "redis-server"),
     ] {
         assert_eq!(command(line).program_words(), words);
     }
+    let cut_short = Facts { executable_name: "payment-card-va".into(), ..command("./payment-card-vault hunter2") };
+    assert_eq!(cut_short.program_words(), "./payment-card-vault");
 }
