@@ -11,7 +11,10 @@ The one cache of decisions is in `Names`, and new rules drop it. `Prepared` cann
 
 Dropping the prepared statements at a change was the other option. Their calls would have been `EXECUTE` until each client reconnected, which for a pool is days.
 
-**Cost.** A template takes up to a few kB, where a finished statement took 16 bytes. Connections share them, the cache is held to 4 MiB, and a connection's share counts toward its own limit.
+**Cost.** A template takes up to a few kB, where a finished statement took 16 bytes. Connections share them. Beyond 16 MiB of prepared ones, new statements have a name and no shape.
 A call that is open during a change keeps the name that it began with.
 
 **Tests.** `new_rules_reach_known_and_prepared_statements` and `new_rules_reach_the_headers_in_the_table`.
+
+**The fix's tester** (a model) found a regression. The cache was emptied at 4 MiB though connections still held its templates, so each got copies, which counted toward the connections' limit.
+With 6,000 statements, 20 of 80 connections were evicted. The cache now keeps what is held, and connections are not charged: `connections_share_the_templates_of_thousands_of_prepared_statements`.

@@ -27,6 +27,10 @@ pub(crate) const STATEMENT_BYTES_MAX: usize = 8192;
 /// How much of a message holds that, behind a statement's name or its attributes.
 pub(crate) const MESSAGE_HEAD_BYTES: usize = STATEMENT_BYTES_MAX + 2048;
 const RECENT_BYTES_MAX: usize = 4 << 20;
+/// Of templates that connections hold as prepared. That is several times as many as can have their shape shown.
+const HELD_BYTES_MAX: usize = 16 << 20;
+/// Of a table's name, which is shown shorter.
+const TABLE_BYTES_MAX: usize = 256;
 
 pub(crate) const OTHER: &str = "SQL";
 pub(crate) const EXECUTE: &str = "EXECUTE";
@@ -63,7 +67,25 @@ impl From<&'static str> for Statement {
 #[derive(Default)]
 struct Recent {
     templates: FxHashMap<u64, Arc<Template>>,
-    bytes: usize,
+    /// Of those that were held at the last sweep, and of those that have come since.
+    held_bytes: usize,
+    new_bytes: usize,
+}
+
+impl Recent {
+    fn template(&mut self, key: u64, lexer: Lexer) -> Arc<Template> {
+        if self.new_bytes >= RECENT_BYTES_MAX {
+            self.templates.retain(|_, template| Arc::strong_count(template) > 1);
+            (self.held_bytes, self.new_bytes) = (self.templates.values().map(|it| it.bytes()).sum(), 0);
+        }
+        let make = || {
+            let mut template = Template::of(lexer);
+            template.shape.take_if(|_| self.held_bytes > HELD_BYTES_MAX);
+            self.new_bytes += template.bytes();
+            Arc::new(template)
+        };
+        self.templates.entry(key).or_insert_with(make).clone()
+    }
 }
 
 impl Template {
@@ -76,7 +98,8 @@ impl Template {
         let (tokens, verb) = work.or(statements.next()).unwrap_or((&[], OTHER));
         let outline = Outline::new(tokens, verb);
         let shape = Shape::of(&outline).map(|shape| (FxBuildHasher.hash_one(&shape), shape));
-        Template { verb: outline.verb, table: outline.table().unwrap_or_default().into(), shape }
+        let table = outline.table().unwrap_or_default();
+        Template { verb: outline.verb, table: table[..table.len().min(TABLE_BYTES_MAX)].into(), shape }
     }
 
     fn bytes(&self) -> usize {
@@ -94,16 +117,7 @@ impl Statement {
         let (lexer, mut hasher) = (lexer(text, is_cut, dialect), FxHasher::default());
         dialect.hash(&mut hasher);
         lexer.clone().for_each(|token| token.hash(&mut hasher));
-        let recent = findings.shared::<Recent>();
-        if recent.bytes >= RECENT_BYTES_MAX {
-            *recent = Recent::default();
-        }
-        let template = recent.templates.entry(hasher.finish()).or_insert_with(|| {
-            let template = Template::of(lexer);
-            recent.bytes += template.bytes();
-            Arc::new(template)
-        });
-        Statement::of(Some(template.clone()), &mut findings.names)
+        Statement::of(Some(findings.shared::<Recent>().template(hasher.finish(), lexer)), &mut findings.names)
     }
 
     /// A statement that was prepared before the capture began has no template, and only a general name.

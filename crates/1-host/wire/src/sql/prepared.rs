@@ -14,27 +14,8 @@ const GENERATION_MAX: usize = 1024;
 /// When the newer generation is full, the older is dropped. A statement that is in use moves to the newer.
 #[derive(Default)]
 pub(crate) struct Prepared {
-    newer: Generation,
-    older: Generation,
-}
-
-#[derive(Default)]
-struct Generation {
-    /// Each with this connection's share of its bytes.
-    templates: FxHashMap<u64, (Arc<Template>, usize)>,
-    bytes: usize,
-}
-
-impl Generation {
-    fn remove(&mut self, key: u64) -> Option<Arc<Template>> {
-        let (template, bytes) = self.templates.remove(&key)?;
-        self.bytes -= bytes;
-        Some(template)
-    }
-
-    fn heap_bytes(&self) -> usize {
-        self.templates.capacity() * (size_of::<(u64, (Arc<Template>, usize))>() + 4) + self.bytes
-    }
+    newer: FxHashMap<u64, Arc<Template>>,
+    older: FxHashMap<u64, Arc<Template>>,
 }
 
 impl Prepared {
@@ -53,24 +34,21 @@ impl Prepared {
     }
 
     fn keep(&mut self, key: u64, template: Arc<Template>) {
-        if self.newer.templates.len() >= GENERATION_MAX {
+        if self.newer.len() >= GENERATION_MAX {
             self.older = std::mem::take(&mut self.newer);
         }
-        let bytes = template.bytes() / Arc::strong_count(&template);
-        self.newer.bytes += bytes;
-        self.newer.templates.insert(key, (template, bytes));
+        self.newer.insert(key, template);
     }
 
     pub fn remove(&mut self, name: &[u8]) {
         let key = FxBuildHasher.hash_one(name);
-        self.newer.remove(key);
-        self.older.remove(key);
+        self.newer.remove(&key);
+        self.older.remove(&key);
     }
 
     pub fn template(&mut self, name: &[u8]) -> Option<Arc<Template>> {
         let key = FxBuildHasher.hash_one(name);
-        let found = self.newer.templates.get(&key).map(|(template, _)| template.clone());
-        found.or_else(|| self.older.remove(key).inspect(|old| self.keep(key, old.clone())))
+        self.newer.get(&key).cloned().or_else(|| self.older.remove(&key).inspect(|old| self.keep(key, old.clone())))
     }
 
     pub fn get(&mut self, name: &[u8], findings: &mut Findings) -> Statement {
@@ -100,7 +78,8 @@ impl Prepared {
         statement
     }
 
+    /// Connections share their templates, which have a budget of their own.
     pub fn heap_bytes(&self) -> usize {
-        self.newer.heap_bytes() + self.older.heap_bytes()
+        (self.newer.capacity() + self.older.capacity()) * (size_of::<(u64, Arc<Template>)>() + 4)
     }
 }

@@ -222,3 +222,15 @@ fn new_rules_reach_known_and_prepared_statements() {
         }
     }
 }
+
+#[test]
+fn connections_share_the_templates_of_thousands_of_prepared_statements() {
+    let (findings, mut pool) = (&mut keyed(), [(); 2].map(|()| Prepared::default()));
+    let text = |number| format!("SELECT {} a{number} FROM orders", "orders.created_at, ".repeat(50));
+    for prepared in &mut pool {
+        prepared.insert(b"s1", Statement::read(text(0).as_bytes(), false, Postgres, findings));
+        (1..5000).for_each(|number| _ = Statement::read(text(number).as_bytes(), false, Postgres, findings));
+    }
+    let [one, other] = pool.each_mut().map(|prepared| prepared.template(b"s1").unwrap());
+    assert!(Arc::ptr_eq(&one, &other) && pool[0].heap_bytes() < 200);
+}
