@@ -167,7 +167,7 @@ impl Directory {
         let usual = || self.usual.get(&[site.service, site.method]).map(|&(callee, _)| Party::Service(callee));
         match site.beyond {
             _ if site.kind == Kind::Server => Party::Service(site.service),
-            Beyond::Service(callee) => Party::Service(callee),
+            Beyond::Service(callee) | Beyond::MissingIn(callee) => Party::Service(callee),
             Beyond::MissingAt(address) => {
                 self.listener(site, address).map(Party::Service).or_else(usual).unwrap_or(Party::Address(address))
             }

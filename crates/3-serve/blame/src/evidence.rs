@@ -11,7 +11,7 @@ use crate::flow::{Flow, Series, Track};
 use crate::inquiry::Alibis;
 use crate::purpose::{is_connect, is_probe, is_web, topic};
 use crate::scale::*;
-use crate::{Directory, Party, Present, Timeline};
+use crate::{Directory, Party, Present, Steps, Timeline};
 
 pub(crate) struct Edge {
     pub caller: Name,
@@ -51,6 +51,8 @@ pub struct Evidence {
     /// Indexes into `edges`.
     inbound: BTreeMap<Party, Vec<usize>>,
     pub(crate) directory: Directory,
+    /// By service: the steps in which one of its callees was down.
+    pub(crate) callees_down: BTreeMap<Name, Steps>,
     fronts: Vec<Name>,
 }
 
@@ -94,6 +96,7 @@ impl Evidence {
                 series.keep_overdue(timeline);
             }
         }
+        evidence.callees_down = evidence.find_callees_down();
         let recent = rollups.iter().max_by_key(|rollup| rollup.steps.len());
         evidence.fronts = recent.map_or_else(Vec::new, |rollup| evidence.find_fronts(&rollup.sheet));
         evidence
@@ -238,7 +241,8 @@ impl Evidence {
     }
 
     pub(crate) fn edge(&self, caller: Name, callee: Party) -> Option<&Edge> {
-        self.edges_from(caller).iter().find(|edge| edge.callee == callee)
+        let edges = self.edges_from(caller);
+        edges.binary_search_by_key(&callee, |edge| edge.callee).ok().map(|at| &edges[at])
     }
 
     pub(crate) fn series(&self, service: Name, method: Name) -> Option<&Series> {

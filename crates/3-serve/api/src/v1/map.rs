@@ -196,7 +196,10 @@ fn services(
     let observed = rollup
         .calls
         .by(|call| (!matches!(call.beyond, Beyond::UnobservedAt(_))).then(|| evidence_loader.fleet.party(call)));
-    let is_unconfirmed = |call: &Site| call.address().is_some() && topic(call.method, Exchange::Send).is_some();
+    let is_unconfirmed = |call: &Site| {
+        (call.address().is_some() || matches!(call.beyond, Beyond::MissingIn(_)))
+            && topic(call.method, Exchange::Send).is_some()
+    };
     let unconfirmed = rollup.calls.by(|call| is_unconfirmed(call).then(|| evidence_loader.fleet.party(call)));
     let parties =
         BTreeSet::from_iter(served.keys().chain(called.keys()).chain(callers.keys()).chain(first_failures.keys()));

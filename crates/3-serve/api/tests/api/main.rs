@@ -15,6 +15,7 @@ mod hedges;
 mod jaeger;
 mod known_issues;
 mod labels;
+mod many_addresses;
 mod many_pods;
 mod out_of_reach;
 mod overview;

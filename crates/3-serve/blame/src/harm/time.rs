@@ -1,5 +1,7 @@
 //! Which places take longer than they did, span for span, so that a shift in traffic is no slowdown.
 
+use std::collections::BTreeMap;
+
 use reqpath_records::{Kind, Name, Span};
 use reqpath_store::OPERATION_GRAIN_NS;
 
@@ -10,7 +12,7 @@ use crate::flow::{FAILED, Series, Track};
 use crate::inquiry::{Complaint, Inquiry, Lead};
 use crate::purpose::is_probe;
 use crate::scale::*;
-use crate::{Case, Culprit, Doubt, Fault, Party, Steps};
+use crate::{Case, Culprit, Doubt, Evidence, Fault, Party, Steps};
 
 /// Time that requests spent in one place.
 pub struct Expense {
@@ -74,6 +76,20 @@ fn spoiled(track: &Track, steps: Steps) -> Steps {
     })
 }
 
+impl Evidence {
+    /// The callee must have been called before and after.
+    pub(crate) fn find_callees_down(&self) -> BTreeMap<Name, Steps> {
+        let (recent, mut by_caller) = (self.timeline.recent(), BTreeMap::<Name, Steps>::new());
+        for edge in self.edges.iter().filter(|it| it.flow.total(|it| it.spans - it.well()) >= MANY) {
+            let down = spoiled(&edge.flow, recent);
+            let up = (recent - down).filter(|step| edge.flow.steps()[step].well() > 0.0);
+            let steps = by_caller.entry(edge.caller).or_default();
+            *steps = *steps | down.filter(|step| !up.before(step).is_empty() && up.after(step).has_neighbours());
+        }
+        by_caller
+    }
+}
+
 impl Case<'_> {
     pub(crate) fn expenses(&self) -> Expenses {
         let mut places = Vec::new();
@@ -135,15 +151,9 @@ impl Case<'_> {
 
     fn slow_spell(&self, service: Name, measure: &Measure, series: &Series) -> Option<Contrast> {
         let timeline = &self.requests.timeline;
-        let (recent, mut unsound) = (timeline.recent(), spoiled(series, timeline.all()));
-        // While a callee was down, a fall-back may have skipped the work too. It must have been called before and after.
-        for edge in
-            self.requests.edges_from(service).iter().filter(|it| it.flow.total(|it| it.spans - it.well()) >= MANY)
-        {
-            let down = spoiled(&edge.flow, recent);
-            let up = (recent - down).filter(|step| edge.flow.steps()[step].well() > 0.0);
-            unsound = unsound | down.filter(|step| !up.before(step).is_empty() && up.after(step).has_neighbours());
-        }
+        // While a callee was down, a fall-back may have skipped the work too.
+        let unsound =
+            spoiled(series, timeline.all()) | self.requests.callees_down.get(&service).copied().unwrap_or_default();
         // One pause of a process moves a mean, so a lone step is slow only if its typical span is.
         measure.spell_without(unsound, timeline, RISEN).filter(|&spell| {
             let change @ Change { now, usual } = measure.change(spell);

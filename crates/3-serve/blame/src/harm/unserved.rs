@@ -22,11 +22,9 @@ impl Case<'_> {
         }
         harms.extend(self.stalled_brokers());
         let callees = BTreeSet::from_iter(self.requests.edges.iter().map(|edge| edge.callee));
-        harms.extend(
-            callees
-                .into_iter()
-                .filter_map(|callee| self.failed_calls(callee).or_else(|| self.unanswered_calls(callee))),
-        );
+        let consumers = BTreeSet::from_iter(self.fleet.consumers().map(|it| it.0));
+        let of_callee = |callee| self.failed_calls(callee, &consumers).or_else(|| self.unanswered_calls(callee));
+        harms.extend(callees.into_iter().filter_map(of_callee));
         harms
     }
 
@@ -99,9 +97,9 @@ impl Case<'_> {
 
     /// A party that has begun to fail nearly every call, whether or not any request depends on those.
     /// Or those of one consumer, whose work shows its failure nowhere else.
-    fn failed_calls(&self, callee: Party) -> Option<Harm> {
+    fn failed_calls(&self, callee: Party, consumers: &BTreeSet<Name>) -> Option<Harm> {
         let edges = self.requests.edges_to(callee);
-        let mut of_consumers = edges.clone().filter(|edge| self.fleet.consumers().any(|it| it.0 == edge.caller));
+        let mut of_consumers = edges.clone().filter(|edge| consumers.contains(&edge.caller));
         self.failed_along(callee, edges)
             .or_else(|| of_consumers.find_map(|edge| self.failed_along(callee, [edge].into_iter())))
     }

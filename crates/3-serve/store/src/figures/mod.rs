@@ -42,6 +42,8 @@ pub enum Beyond {
     /// Like `Missing` and `Nothing`, with the address.
     MissingAt(Endpoint),
     UnobservedAt(Endpoint),
+    /// Like those two, at one of this service's many addresses. Only answers have it, so it is never stored or sent.
+    MissingIn(Name),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -208,7 +208,9 @@ impl<B: Backend> Engine<B> {
                 return Err(unavailable(sum));
             }
         }
-        Ok(block_digest::encode(stamp, &sum.sum.into_cells()?))
+        let mut cells = sum.sum.into_cells()?;
+        cells.bound_addresses();
+        Ok(block_digest::encode(stamp, &cells))
     }
 }
 

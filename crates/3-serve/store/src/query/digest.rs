@@ -290,6 +290,7 @@ impl Reader {
             };
             add_digest(&*self.digest(run, Kind::Rollups(detail, finer)).await?, &scope, &mut cells)?;
         }
+        cells.bound_addresses();
         Ok(cells
             .encode()
             .into_iter()

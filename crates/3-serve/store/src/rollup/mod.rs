@@ -1,5 +1,6 @@
 //! Roll-ups: tallies of facts about traces, grouped by time and root, which add up across segments.
 
+mod addresses;
 mod calls;
 mod count;
 mod members;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::pages::{Field, KnownMembers, get_tally, put_tally};
-use super::{Fact, Group, Sink, Summands, Tally, Window};
+use super::{Cells, Fact, Group, Scope, Sink, Summands, Tally, Window};
 use crate::format::Corrupt;
 use crate::format::packing::{Numbering, Packed, Packer, Unpacker};
 use crate::{OPERATION_GRAIN_NS, Rollup};
@@ -27,6 +27,8 @@ pub(crate) struct Slices {
     known_members: KnownMembers,
     /// By their numbers since 1970.
     slices: BTreeMap<i64, Slice>,
+    /// While it is being added to: the cells that have addresses, which get numbers only if those are kept.
+    addressed: Option<Cells>,
 }
 
 #[derive(Default)]
@@ -108,15 +110,28 @@ impl Sink for Slices {
             slice.added_cells += count;
             slice.loose.entry(group).or_default()
         });
-        let facts = &mut self.facts;
-        move |fact, tally| cells.iter_mut().for_each(|it| it.entry(facts.number(*fact)).or_default().merge(tally))
+        let (facts, addressed) = (&mut self.facts, &mut self.addressed);
+        move |fact, tally| match (&mut cells, addressed.as_mut().filter(|_| fact.has_address())) {
+            (None, _) => {}
+            (Some(_), Some(addressed)) => addressed.add(group, *fact, tally),
+            (Some(cells), None) => cells.entry(facts.number(*fact)).or_default().merge(tally),
+        }
     }
 }
 
 impl Slices {
+    fn take_in(&mut self, summands: &Summands) -> Result<(), Corrupt> {
+        self.addressed = Some(Cells::default());
+        summands.pour(self)?;
+        let mut addressed = self.addressed.take().unwrap_or_default();
+        addressed.bound_addresses();
+        addressed.pour(&Scope::Everything, self);
+        Ok(())
+    }
+
     /// What belongs to no slice is passed over.
     pub fn add(&mut self, summands: &Summands) -> Result<(), Corrupt> {
-        summands.pour(self)?;
+        self.take_in(summands)?;
         self.slices.values_mut().for_each(Slice::settle);
         Ok(())
     }
@@ -124,7 +139,7 @@ impl Slices {
     /// Begins these slices with all that they have so far.
     pub fn fill(&mut self, numbers: Range<i64>, summands: &Summands) -> Result<(), Corrupt> {
         self.slices.extend(numbers.clone().map(|number| (number, Slice::default())));
-        summands.pour(self)?;
+        self.take_in(summands)?;
         self.slices.range_mut(numbers).for_each(|(_, slice)| slice.pack());
         Ok(())
     }

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
-use crate::figures::{Accusation, Beyond, Figures, Listener, Sheet, Site, Troubled};
-use reqpath_records::{Kind, Member, Name, Reason};
+use crate::figures::{Accusation, Beyond, Figures, Sheet, Site, Troubled};
+use reqpath_records::{Endpoint, Kind, Member, Name, Reason};
 use rustc_hash::FxHashMap;
 
+use super::addresses::{Listeners, bound_listeners, sole_owners};
 use super::{Calls, Fact, Group, Origin, Spread, Spreads, Tally};
 use crate::*;
 
@@ -23,8 +24,8 @@ pub(super) struct Sums {
     served: FxHashMap<[Name; 2], Tally>,
     reaches: FxHashMap<Site, u64>,
     statuses: FxHashMap<(Site, u16), u64>,
-    listeners: FxHashMap<Listener, Vec<f64>>,
-    failed_connections: FxHashMap<Listener, Vec<f64>>,
+    listeners: Listeners,
+    failed_connections: Listeners,
     relays: BTreeMap<Name, bool>,
     gaps: BTreeMap<Reason, u64>,
     key_checks: BTreeMap<NonZeroU32, u64>,
@@ -118,6 +119,13 @@ impl Sums {
             Fact::Status(site, status) => *self.statuses.entry((site, status)).or_default() += tally.count,
             Fact::Gap(reason) => *self.gaps.entry(reason).or_default() += tally.count,
         }
+    }
+
+    /// Gives their [sole owners](sole_owners).
+    pub fn bound_listeners(&mut self) -> FxHashMap<Endpoint, (Name, usize)> {
+        let owners = sole_owners([&self.listeners, &self.failed_connections]);
+        [&mut self.listeners, &mut self.failed_connections].into_iter().for_each(|it| bound_listeners(it, &owners));
+        owners
     }
 
     fn add_traces(&mut self, group: &Group, is_request: bool, step: usize, tally: &Tally) {

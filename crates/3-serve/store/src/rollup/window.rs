@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pages::KnownMembers;
 use super::sums::Sums;
-use super::{Detail, Fact, Group, Origin, Sink, Summands, Tally};
+use super::{Cells, Detail, Fact, Group, Origin, Scope, Sink, Summands, Tally};
 use crate::query::Strides;
 use crate::*;
 
@@ -199,18 +199,30 @@ impl Window {
     }
 
     pub(super) fn begin_answer(&self) -> Answer<'_> {
-        Answer { window: self, sums: Sums::new(self.steps), known_members: KnownMembers::default() }
+        Answer {
+            window: self,
+            sums: Sums::new(self.steps),
+            addressed: Some(Cells::default()),
+            known_members: KnownMembers::default(),
+        }
     }
 }
 
 pub(super) struct Answer<'a> {
     window: &'a Window,
     sums: Sums,
+    /// The cells that have addresses wait here until it is known which of those are kept.
+    addressed: Option<Cells>,
     known_members: KnownMembers,
 }
 
 impl Answer<'_> {
-    pub fn finish(self, partial: Option<Partial>) -> Rollup {
+    pub fn finish(mut self, partial: Option<Partial>) -> Rollup {
+        let (mut addressed, owners) = (self.addressed.take().unwrap_or_default(), self.sums.bound_listeners());
+        addressed.bound_addresses_by(|address, group| {
+            owners.get(&address).filter(|&&(_, first)| first <= self.window.step_of(group)).map(|it| it.0)
+        });
+        addressed.pour(&Scope::Everything, &mut self);
         self.sums.answer(self.window.query.from_ns, self.window.query.step_ns, partial)
     }
 }
@@ -230,6 +242,9 @@ impl Sink for Answer<'_> {
             origin => origin == Origin::Request,
         };
         let step = self.window.step_of(&group);
-        move |fact, tally| self.sums.add(&group, is_request, step, *fact, tally)
+        move |fact, tally| match self.addressed.as_mut().filter(|_| fact.has_address()) {
+            Some(addressed) => addressed.add(group, *fact, tally),
+            None => self.sums.add(&group, is_request, step, *fact, tally),
+        }
     }
 }
