@@ -6,6 +6,7 @@ tests:
       - { series: 'reqpath_spans_dropped_total{job="ill",instance="a"}', values: 0+5x15 }
       - { series: 'reqpath_spans_refused_total{job="ill",instance="a"}', values: 0x15 }
       - { series: 'reqpath_unseen_total{job="ill",reason="kernel_dropped_packets"}', values: 0+5x15 }
+      - { series: 'reqpath_watch_lag_seconds{job="ill"}', values: 0+60x15 }
       - { series: 'reqpath_lag_seconds{job="ill",instance="a"}', values: 30x15 }
       - { series: 'reqpath_lag_seconds{job="ill",instance="b"}', values: 31x15 }
       - { series: 'reqpath_blobs_short_of_copies{job="ill"}', values: 4x15 }
@@ -22,6 +23,7 @@ tests:
       - { series: 'reqpath_spans_refused_total{job="well"}', values: 7x15 }
       - { series: 'reqpath_unseen_total{job="well",reason="unparsed_bytes"}', values: 0+5x15 }
       - { series: 'reqpath_unseen_total{job="well",reason="kernel_dropped_packets"}', values: 40x3 stale _x8 40x2 }
+      - { series: 'reqpath_watch_lag_seconds{job="well"}', values: 30x14 600 }
       - { series: 'reqpath_lag_seconds{job="well"}', values: 0x14 30 }
       - { series: 'reqpath_blobs_short_of_copies{job="well"}', values: 0x10 9x4 }
       - { series: 'reqpath_store_failing{job="well"}', values: 0x14 1 }
@@ -35,6 +37,7 @@ tests:
           - { labels: '{job="ill",alertname="ReqpathSpansLost"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathCaptureLoss"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathLagging"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathWatchBehind"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathCopiesMissing"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathDataUnreachable"}', value: 1 }
           - { labels: '{job="unread",alertname="ReqpathDataUnreachable"}', value: 1 }

@@ -34,6 +34,13 @@ groups:
         annotations:
           summary: Linking is more than 10 s behind, so traces are late. Add nodes if it does not catch up.
 
+      - alert: ReqpathWatchBehind
+        expr: max by (job) (reqpath_watch_lag_seconds) > 60
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The watch for incidents is over a minute behind, so an outage may be told late. The leader's log says why.
+
       - alert: ReqpathCopiesMissing
         expr: max by (job) (reqpath_blobs_short_of_copies) > 0
         for: 10m

@@ -38,6 +38,7 @@ Older entries use [former words](#former-words), and name releases by [their com
 - [A denial needs its whole scope](denials.md)
 - [An unsure call that waits for a long request](unsure-calls.md)
 - [Sure, over and all clear each need a proof](proofs.md)
+- [Late looks](late-looks.md)
 - [An incident remembers what it harmed](incident-memory.md)
 - [The agent's and the verdicts' known bugs, checked whole](gate-checked.md): *record*
 - [One budget of memory for requests](memory-budget.md)

@@ -13,6 +13,8 @@ use tabwriter::TabWriter;
 use crate::remote::Remote;
 
 const TROUBLED_AGENTS_SHOWN: usize = 10;
+/// As in the alert `ReqpathWatchBehind`.
+const WATCH_LAG_MS_MAX: u64 = 60_000;
 const SERVICES_NAMED: usize = 4;
 /// The rest of the status is needed most when a node does not answer.
 const EVIDENCE_WAIT: Duration = Duration::from_secs(1);
@@ -47,6 +49,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     } else {
         write_nodes(&mut out, &status)?;
         write_retention(&mut out, &status.retention)?;
+        write_watch(&mut out, &status)?;
         write_agents(&mut out, &status)?;
         match tokio::time::timeout(EVIDENCE_WAIT, client.instances()).await {
             Ok(Ok(instances)) => write_evidence(&mut out, &instances)?,
@@ -151,6 +154,14 @@ fn write_retention(out: &mut impl Write, retention: &RetentionStatus) -> std::io
         )?;
     }
     Ok(())
+}
+
+fn write_watch(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
+    match status.watch_lag_ms {
+        None => Ok(()),
+        Some(lag_ms @ ..=WATCH_LAG_MS_MAX) => writeln!(out, "Incidents are judged up to {} ago", lag(lag_ms)),
+        Some(lag_ms) => writeln!(out, "The watch for incidents is {} behind, so notices may be late", lag(lag_ms)),
+    }
 }
 
 fn write_agents(out: &mut impl Write, status: &Status) -> std::io::Result<()> {

@@ -22,6 +22,9 @@ pub struct Status {
     /// A period that ends within this time may lack traces.
     #[serde(default)]
     pub backlog_ms: u64,
+    /// The age of the oldest second that the watch for incidents has yet to judge. Null before its first look at level 6.
+    #[serde(default)]
+    pub watch_lag_ms: Option<u64>,
     /// While the present goes ahead of a backlog: requests that began after this time do not wait for it.
     #[serde(default)]
     pub present_since_ns: Option<i64>,

@@ -4,16 +4,21 @@
 //! long as the period that is judged, so seeing it again proves nothing. Anything short of certain failures of users'
 //! requests must therefore harm requests that began well after it was first seen, or else outlast the period.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reqpath_api::Period;
 use reqpath_catalog::Charge;
+use serde::{Deserialize, Serialize};
+
+use super::echoes::is_foremost;
 
 /// A look takes in this much at least, and up to a roll-up's grain more. The long one is for services with few requests.
 pub(super) const REACHES_MS: [i64; 2] = [12_000, 120_000];
 pub(super) const GRAIN_MS: i64 = 10_000;
 /// Harm goes on if it shows in a step that began at least this part of a reach after it was first seen.
 const GOES_ON_PARTS: i64 = 3;
+/// A hiccup can touch two steps.
+const LASTING_STEPS_MIN: usize = 3;
 /// Whatever makes an incident must be seen twice, this far apart.
 const CONFIRMED_AFTER_MS: i64 = 1_500;
 /// An incident keeps its service, so certain failures wait this long for blame that may still move. With the second look that
@@ -35,37 +40,44 @@ pub(super) struct Accused {
     pub is_settled: bool,
     /// Users' requests or messages that began after this time are harmed.
     pub felt_after_ms: Option<i64>,
-    /// The steps within which its harm began, and the last that has any. `None` if it is no worse than it was.
+    /// The steps within which its harm began. `None` if it is no worse than it was.
     pub onset: Option<Period>,
-    pub last_hot: Option<Period>,
-    /// Otherwise its harm is older than the steps before the period.
-    pub is_recent: bool,
+    /// The look's steps that have its harm.
+    pub hot: Vec<Period>,
+    /// The last step before its harm, unless that is older than the steps before the period.
+    pub last_calm: Option<Period>,
     /// The services that pass its trouble on.
     pub through: Vec<String>,
+    /// The parties whose trouble may be the same.
+    pub kin: BTreeSet<String>,
 }
 
-/// The verdict on a period that ends now.
+/// The verdict on a period.
 pub(super) struct Look {
     pub period: Period,
     /// The gravest first.
     pub accused: Vec<Accused>,
     pub is_all_clear: bool,
     pub is_blind: bool,
+    /// Otherwise some stored traces were out of reach.
+    pub is_whole: bool,
     pub requests: u64,
     pub has_failed_requests: bool,
 }
 
-/// Follows the looks of one reach while there is no incident.
+/// Follows the services that looks of one reach accuse, and that have no incident.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Suspicion {
     reach_ms: i64,
     /// By service, since in a large fleet somebody always has a hiccup.
     sightings: BTreeMap<String, Sighting>,
-    /// Who has been surely failing or has gone on, and since when.
-    proven: Option<(String, i64)>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Sighting {
-    first: Period,
+    first_ms: i64,
+    /// Since when it has been surely failing, or has gone on.
+    proven_ms: Option<i64>,
     looks_missed: u32,
 }
 
@@ -73,21 +85,26 @@ pub(super) fn since_ms(time_ms: i64) -> i64 {
     time_ms.div_euclid(GRAIN_MS) * GRAIN_MS
 }
 
-/// For how long it has been the same service.
-fn lasted_ms(run: &mut Option<(String, i64)>, service: Option<&String>, now_ms: i64) -> Option<i64> {
-    *run = service.map(|service| run.take().filter(|it| it.0 == *service).unwrap_or((service.clone(), now_ms)));
-    run.as_ref().map(|(_, since_ms)| now_ms - since_ms)
-}
-
 impl Accused {
     pub fn is_over(&self, now_ms: i64) -> bool {
-        self.last_hot.is_some_and(|step| now_ms - step.until_ms > OVER_AFTER_MS)
+        self.hot.last().is_some_and(|step| now_ms - step.until_ms > OVER_AFTER_MS)
+    }
+
+    /// Whether it harms requests that began well after it was first seen, by looks of this reach.
+    pub fn goes_on_since(&self, first_ms: i64, reach_ms: i64) -> bool {
+        self.felt_after_ms >= Some(first_ms + reach_ms / GOES_ON_PARTS)
+    }
+
+    /// The same rules for a late look. Its traces are all in, so a second would see no more.
+    pub fn was_an_incident(&self, look: &Look) -> bool {
+        let has_failed = self.charge.is_failing && self.is_clear && look.has_failed_requests || self.is_certain;
+        self.felt_after_ms.is_some() && (has_failed || self.hot.len() >= LASTING_STEPS_MIN)
     }
 }
 
 impl Suspicion {
     pub fn new(reach_ms: i64) -> Self {
-        Suspicion { reach_ms, sightings: BTreeMap::new(), proven: None }
+        Suspicion { reach_ms, sightings: BTreeMap::new() }
     }
 
     /// It leaves out every step that began before `after_ms`.
@@ -96,27 +113,35 @@ impl Suspicion {
         (since_ms < now_ms).then_some(Period { since_ms, until_ms: now_ms })
     }
 
-    /// Gives the culprit, if this makes an incident.
-    pub fn weigh(&mut self, Look { period, accused, has_failed_requests, .. }: Look) -> Option<Accused> {
-        self.sightings.values_mut().for_each(|it| it.looks_missed += 1);
-        for Accused { charge, .. } in &accused {
-            let first = self.sightings.get(&charge.service).map_or(period, |it| it.first);
-            self.sightings.insert(charge.service.clone(), Sighting { first, looks_missed: 0 });
+    /// Gives those for whom this makes an incident, the gravest first.
+    pub fn weigh(&mut self, look: Look) -> Vec<Accused> {
+        let now_ms = look.period.until_ms;
+        if look.accused.is_empty() {
+            self.sightings.clear();
         }
-        self.sightings.retain(|_, it| it.looks_missed <= LOOKS_MISSED_MAX);
-        let Some(accused) = accused.into_iter().next() else {
-            *self = Suspicion::new(self.reach_ms);
-            return None;
-        };
-        let Accused { ref charge, is_certain, is_settled, felt_after_ms, .. } = accused;
-        let first = self.sightings[&charge.service].first;
-        let is_proven = charge.is_failing && charge.is_sure && has_failed_requests
-            || is_certain && (is_settled || period.until_ms - first.until_ms >= SETTLES_WITHIN_MS)
-            || felt_after_ms >= Some(first.until_ms + self.reach_ms / GOES_ON_PARTS);
-        let proven_ms = lasted_ms(&mut self.proven, is_proven.then_some(&charge.service), period.until_ms);
-        let has_lasted =
-            period.until_ms - first.until_ms > self.reach_ms + GRAIN_MS && !accused.is_over(period.until_ms);
-        (proven_ms >= Some(CONFIRMED_AFTER_MS) || has_lasted).then_some(accused)
+        let (mut before, mut culprits) = (std::mem::take(&mut self.sightings), Vec::new());
+        for (at, accused @ Accused { charge, .. }) in look.accused.iter().enumerate() {
+            if self.sightings.contains_key(&charge.service) {
+                continue;
+            }
+            let (first_ms, proven_ms) =
+                before.remove(&charge.service).map_or((now_ms, None), |it| (it.first_ms, it.proven_ms));
+            let is_foremost = is_foremost(&look.accused, at);
+            let is_proven = charge.is_failing && charge.is_sure && look.has_failed_requests
+                || accused.is_certain && (accused.is_settled || now_ms - first_ms >= SETTLES_WITHIN_MS)
+                || accused.goes_on_since(first_ms, self.reach_ms);
+            let proven_ms = (is_foremost && is_proven).then(|| proven_ms.unwrap_or(now_ms));
+            let has_lasted = is_foremost && now_ms - first_ms > self.reach_ms + GRAIN_MS && !accused.is_over(now_ms);
+            if has_lasted || proven_ms.is_some_and(|it| now_ms - it >= CONFIRMED_AFTER_MS) {
+                culprits.push(accused.clone());
+            }
+            self.sightings.insert(charge.service.clone(), Sighting { first_ms, proven_ms, looks_missed: 0 });
+        }
+        for (service, missed) in before.into_iter().filter(|(_, it)| it.looks_missed < LOOKS_MISSED_MAX) {
+            self.sightings
+                .insert(service, Sighting { proven_ms: None, looks_missed: missed.looks_missed + 1, ..missed });
+        }
+        culprits
     }
 }
 
@@ -132,6 +157,7 @@ pub(super) mod tests {
             accused: Vec::from_iter(letter.is_alphabetic().then(|| accused(letter))),
             is_all_clear: letter == '.',
             is_blind: false,
+            is_whole: true,
             requests: 500,
             has_failed_requests: letter != 'J',
         })
@@ -145,7 +171,7 @@ pub(super) mod tests {
 
     fn declared_at(letters: &str) -> Option<usize> {
         let mut suspicion = Suspicion::new(REACHES_MS[0]);
-        looks(letters).position(|look| suspicion.weigh(look).is_some())
+        looks(letters).position(|look| !suspicion.weigh(look).is_empty())
     }
 
     #[test]
@@ -162,7 +188,7 @@ pub(super) mod tests {
             let mut suspicion = Suspicion::new(REACHES_MS[0]);
             looks(&"a".repeat(12)).position(|mut look| {
                 (look.accused[0].is_certain, look.accused[0].is_settled) = (true, is_settled);
-                suspicion.weigh(look).is_some()
+                !suspicion.weigh(look).is_empty()
             })
         };
         assert_eq!([true, false].map(declared_at), [Some(1), Some(5)]);
@@ -179,8 +205,8 @@ pub(super) mod tests {
         for (until_ms, is_declared) in [(20_000, false), (100_000, true)] {
             let mut suspicion = Suspicion::new(REACHES_MS[1]);
             let declared = looks(&"S".repeat(70)).find_map(|mut look| {
-                look.accused[0].last_hot = Some(Period { since_ms: until_ms - GRAIN_MS, until_ms });
-                suspicion.weigh(look)
+                look.accused[0].hot = vec![Period { since_ms: until_ms - GRAIN_MS, until_ms }];
+                suspicion.weigh(look).pop()
             });
             assert_eq!(declared.is_some(), is_declared);
         }
@@ -192,7 +218,7 @@ pub(super) mod tests {
             let mut suspicion = Suspicion::new(REACHES_MS[0]);
             looks(&"S".repeat(12)).position(|mut look| {
                 look.accused[0].felt_after_ms = Some(last_hot_ms.min(since_ms(look.period.until_ms - 2_000)));
-                suspicion.weigh(look).is_some()
+                !suspicion.weigh(look).is_empty()
             })
         };
         assert_eq!([0, 10_000].map(declared_at), [None, Some(7)]);

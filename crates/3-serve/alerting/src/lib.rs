@@ -1,8 +1,10 @@
 //! What the cluster does unasked, on its leader: it counts for `/metrics/services`, judges whether there is an incident,
 //! and sends notices. All that must outlast a leader is in the catalog.
 
+mod arrears;
 mod courier;
 mod dating;
+mod echoes;
 mod judge;
 mod mishaps;
 mod notices;
@@ -14,15 +16,15 @@ mod slow_traces;
 mod watching;
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use reqpath_access::KeySource;
 use reqpath_api::Health;
-use reqpath_api::reading::{Sources, THREADS};
-use reqpath_platform::owned;
+use reqpath_api::reading::Sources;
+use reqpath_platform::{Priority, owned, reading_threads};
 use reqpath_store::Traces;
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -34,9 +36,11 @@ pub use self::watching::{Past, Watch};
 
 const RESTART_PAUSE: Duration = Duration::from_secs(5);
 
+/// One for each task, so that none waits for another or for a reader's answer. A panic there does not end the node.
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| reading_threads("oversee", Priority::Usual, 3));
+
 /// It works only while this node leads.
 pub async fn oversee(traces: Arc<dyn Traces>, health: Arc<dyn Health>, keys: KeySource) -> Infallible {
-    // On readers' threads a panic does not end the node.
     oversee_on(THREADS.handle().clone(), Arc::new(HttpCourier(keys)), traces, health).await
 }
 

@@ -1,4 +1,4 @@
-//! The leader's task: tells each receiver of each incident's beginning and end.
+//! The leader's task: tells each receiver of each incident's beginning and end, and of news in between.
 //!
 //! The catalog records a notice once it is accepted. If the leader dies between the two, the next sends it again, with
 //! the same key.
@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::{Courier, Message, service_labels};
+use super::{Courier, Message, overflow, service_labels};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ const REPEAT_AFTER: Duration = Duration::from_secs(30);
 /// An alert that is not repeated ends by itself after this long, as when the cluster is gone.
 const ALERT_LIFE_MS: i64 = 3_600_000;
 /// A receiver that was down for longer is spared what has ended meanwhile.
-const STALE_AFTER_MS: i64 = 24 * 3_600_000;
+pub(super) const STALE_AFTER_MS: i64 = 24 * 3_600_000;
 
 /// An incident's id and a receiver's number.
 type Route = (i64, u32);
@@ -38,8 +38,9 @@ pub(super) async fn keep_telling(catalog: Catalog, courier: Arc<dyn Courier>) ->
     loop {
         let routes = catalog.read(|state| {
             let Alerting { incidents, notify, .. } = &state.alerting;
-            let all = incidents.iter().flat_map(|it| notify.receivers.keys().map(|&number| (it.id, number)));
-            BTreeSet::from_iter(all.filter(|&route| due(state, route, true).is_some()))
+            let all = incidents.iter().flat_map(|it| notify.receivers.keys().map(move |&number| (it, (it.id, number))));
+            let open = all.filter(|&(it, route)| it.end.is_none() || due(state, route, true).is_some());
+            BTreeSet::from_iter(open.map(|(_, route)| route))
         });
         let removed = running.extract_if(.., |route, _| !routes.contains(route));
         removed.for_each(|(_, task): (Route, tokio::task::AbortHandle)| task.abort());
@@ -53,9 +54,10 @@ pub(super) async fn keep_telling(catalog: Catalog, courier: Arc<dyn Courier>) ->
 }
 
 async fn serve(catalog: Catalog, courier: Arc<dyn Courier>, route: Route) -> Infallible {
-    let (mut told_at, mut retry_pause) = (Instant::now(), RETRY_PAUSE_MIN);
+    // A new leader cannot know when the last repeat went out.
+    let (mut told_at, mut retry_pause) = (None::<Instant>, RETRY_PAUSE_MIN);
     loop {
-        let repeats = told_at.elapsed() > REPEAT_AFTER;
+        let repeats = told_at.is_none_or(|it| it.elapsed() > REPEAT_AFTER);
         if let Some(receiver) = catalog.read(|state| due(state, route, repeats).map(|it| it.1.clone())) {
             if let Err(cause) = tell(&catalog, &*courier, route, &receiver, repeats).await {
                 tracing::warn!("a notice to {receiver} will be sent again: {cause}");
@@ -63,7 +65,7 @@ async fn serve(catalog: Catalog, courier: Arc<dyn Courier>, route: Route) -> Inf
                 retry_pause = RETRY_PAUSE_MAX.min(2 * retry_pause);
                 continue;
             }
-            (told_at, retry_pause) = (Instant::now(), RETRY_PAUSE_MIN);
+            (told_at, retry_pause) = (Some(Instant::now()), RETRY_PAUSE_MIN);
         }
         sleep(LOOK_PAUSE).await;
     }
@@ -74,9 +76,12 @@ fn due(state: &State, (id, number): Route, repeats: bool) -> Option<(&Incident, 
     let (Alerting { incidents, notify, .. }, now_ms) = (&state.alerting, state.now().time_ns / MILLISECOND_NS);
     let incident = &incidents[incidents.binary_search_by_key(&id, |it| it.id).ok()?];
     let receiver = notify.receivers.get(&number)?;
+    // Services can join the incident of all further ones at every look.
+    let (has_news, is_urgent) = (incident.has_news_for(number), repeats || !overflow::is_one(&incident.charge));
     let stage = match (incident.told.get(&number), incident.end) {
         (_, Some(end)) if now_ms - end.until_ms > STALE_AFTER_MS => return None,
         (None, _) => Stage::Begun,
+        (Some(Stage::Begun), end) if has_news && (is_urgent || end.is_some()) => Stage::Begun,
         (Some(Stage::Begun), None) if repeats && matches!(receiver, Receiver::Alertmanager(_)) => Stage::Begun,
         (Some(Stage::Begun), Some(_)) => Stage::Ended,
         (Some(_), _) => return None,
@@ -101,13 +106,14 @@ async fn tell(
         incident: IncidentView::of(&incident),
         severities: incident.routing.iter().flat_map(|it| &it.severities).copied().collect(),
         stage,
+        edition: incident.edition,
         link: link.unwrap_or_default(),
         cluster: catalog.cluster_id(),
         now_ms: catalog.now_ns() / MILLISECOND_NS,
     };
     courier.deliver(notice.message(&receiver.with_url(courier.address(receiver.url())?))).await?;
-    if incident.told.get(&route.1) < Some(&stage) {
-        let told = AlertingCommand::Told { id: incident.id, receiver: route.1, stage };
+    if incident.told.get(&route.1) < Some(&stage) || incident.has_news_for(route.1) {
+        let told = AlertingCommand::Told { id: incident.id, receiver: route.1, stage, edition: incident.edition };
         catalog.propose(Command::Alerting(told)).await.map_err(|cause| cause.to_string())?;
     }
     Ok(())
@@ -117,6 +123,7 @@ struct Notice {
     incident: IncidentView,
     severities: Vec<Severity>,
     stage: Stage,
+    edition: u32,
     link: String,
     cluster: u64,
     now_ms: i64,
@@ -134,7 +141,9 @@ impl Notice {
                 Message { url: format!("{url}/api/v2/alerts"), idempotency_key: None, body: self.alerts() }
             }
             Receiver::Webhook(url) => {
-                let key = format!("{:x}-{}-{}", self.cluster, self.incident.id, self.status());
+                let is_update = self.stage == Stage::Begun && self.edition > 0;
+                let edition = if is_update { format!("-{}", self.edition) } else { String::new() };
+                let key = format!("{:x}-{}-{}{edition}", self.cluster, self.incident.id, self.status());
                 Message { url: url.clone(), idempotency_key: Some(key), body: self.webhook() }
             }
         }

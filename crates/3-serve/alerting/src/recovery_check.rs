@@ -4,8 +4,10 @@ use std::mem::discriminant;
 
 use reqpath_api::Period;
 use reqpath_blame::Recovery;
-use reqpath_catalog::{Charge, EndReason, Ending, Harmed, Ill, Indicator, Subject};
+use reqpath_catalog::{Charge, EndReason, Ending, Harmed, Ill, Indicator, Severity, Subject};
+use serde::{Deserialize, Serialize};
 
+use super::echoes::is_foremost;
 use super::judge::{Accused, GRAIN_MS, Look, REACHES_MS, since_ms};
 use super::overflow;
 
@@ -21,7 +23,10 @@ const CUT_OFF_SHARE: f64 = 0.8;
 /// A database may harm every entry of a fleet. Its own figures and those of the busiest stand for the rest.
 pub(super) const HARMED_MAX: usize = 48;
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct RecoveryCheck {
+    /// The end of its last look. That is in the past while it catches up with time that nobody watched.
+    pub looked_ms: i64,
     seen_ms: i64,
     harmed_until_ms: i64,
     /// The end of the last step in which any harm of its culprit was seen.
@@ -36,6 +41,8 @@ pub(super) struct RecoveryCheck {
     raised_ms: Option<i64>,
     /// Since when another service has clearly been accused at every look.
     rival_since_ms: Option<i64>,
+    /// Since when a warning's culprit has been accused of failures at every look.
+    failing_since_ms: Option<i64>,
     /// When its harm ended, if it waits only for enough requests to prove that.
     pub abated_ms: Option<i64>,
 }
@@ -108,18 +115,28 @@ impl Accused {
 }
 
 impl RecoveryCheck {
-    pub fn new(now_ms: i64) -> Self {
+    pub fn new(harmed_until_ms: i64, now_ms: i64) -> Self {
         RecoveryCheck {
+            looked_ms: now_ms,
             seen_ms: now_ms,
-            harmed_until_ms: now_ms,
-            clear_since_ms: now_ms,
-            culprit_clear_since_ms: now_ms,
+            harmed_until_ms,
+            clear_since_ms: harmed_until_ms,
+            culprit_clear_since_ms: harmed_until_ms,
             trailing_until_ms: i64::MIN,
             accused_until_ms: None,
             raised_ms: None,
             rival_since_ms: None,
+            failing_since_ms: None,
             abated_ms: None,
         }
+    }
+
+    /// Time that was not watched, and whose traces are not in yet, brings the end no nearer.
+    pub fn pass_over(&mut self, until_ms: i64) {
+        let unwatched_ms = until_ms - std::mem::replace(&mut self.looked_ms, until_ms);
+        let times_ms =
+            [&mut self.raised_ms, &mut self.rival_since_ms, &mut self.failing_since_ms].into_iter().flatten();
+        times_ms.chain([&mut self.seen_ms]).for_each(|time_ms| *time_ms += unwatched_ms);
     }
 
     /// It grows for as long as nothing is seen, so that few requests can tell too.
@@ -140,17 +157,20 @@ impl RecoveryCheck {
     /// There is a check for each figure that the incident has harmed.
     pub fn weigh(&mut self, declared: &Charge, look: &Look, checks: &[Check]) -> Option<Turn> {
         let now_ms = look.period.until_ms;
+        self.looked_ms = now_ms;
         // Errors that it has always had are not this incident's.
         let is_own = |it: &&Accused| it.charge.service == declared.service;
-        let own = look.accused.iter().find(is_own).filter(|it| it.last_hot.is_some() || declared.harmed.is_empty());
+        let own = look.accused.iter().find(is_own).filter(|it| !it.hot.is_empty() || declared.harmed.is_empty());
         let rival = look.accused.iter().find(|it| it.is_clear && !is_own(it));
         self.rival_since_ms = rival.map(|_| self.rival_since_ms.unwrap_or(now_ms));
+        let failing = own.filter(|it| declared.severity() < it.charge.severity());
+        self.failing_since_ms = failing.map(|_| self.failing_since_ms.unwrap_or(now_ms));
         let (warnings, figures, are_some_anothers) = sort_out(declared, look, checks);
         self.abated_ms = None;
         let worst = figures.iter().map(|(_, check)| check.recovery).max();
         if own.is_some() || worst == Some(Recovery::Harmed) {
             let hot = figures.iter().filter_map(|(_, check)| check.last_hot).map(|step| step.until_ms).max();
-            let accused = own.map(|it| it.last_hot.map_or(now_ms, |step| step.until_ms));
+            let accused = own.map(|it| it.hot.last().map_or(now_ms, |step| step.until_ms));
             [self.harmed_until_ms, self.clear_since_ms] =
                 [hot.or(accused), hot.max(accused)].map(|it| it.unwrap_or(now_ms).min(now_ms));
             let at_culprit = figures.iter().filter(|it| !is_at_entry(it.0)).filter_map(|(_, check)| check.last_hot);
@@ -165,8 +185,12 @@ impl RecoveryCheck {
                 let rest = figures.iter().find(|it| it.0 == harmed).and_then(|(_, check)| check.rest);
                 harmed.risen_to = rest.unwrap_or(harmed.risen_to);
             }
-            let is_first = look.accused.first().is_some_and(|it| is_own(&it));
-            let charge = own.and_then(|own| revised(&charge, own, is_first)).unwrap_or(charge);
+            let is_foremost =
+                look.accused.iter().position(|it| is_own(&it)).is_some_and(|at| is_foremost(&look.accused, at));
+            let is_graver = failing
+                .zip(self.failing_since_ms)
+                .is_some_and(|(own, since_ms)| own.fails_for_sure() || own.goes_on_since(since_ms, REACHES_MS[0]));
+            let charge = own.and_then(|own| revised(&charge, &own.charge, is_foremost, is_graver)).unwrap_or(charge);
             return (charge != *declared).then(|| Turn::Revised(Box::new(charge)));
         }
         let has_rival = !look.is_blind && self.rival_since_ms.is_some_and(|it| now_ms - it >= GIVES_WAY_AFTER_MS);
@@ -240,16 +264,25 @@ fn sort_out<'a>(declared: &'a Charge, look: &Look, checks: &'a [Check]) -> (Vec<
     }
 }
 
-fn revised(declared: &Charge, Accused { charge, .. }: &Accused, is_first: bool) -> Option<Charge> {
+/// `is_graver` if it was a warning, and requests are now proven to fail with it.
+fn revised(declared: &Charge, own: &Charge, is_foremost: bool, is_graver: bool) -> Option<Charge> {
     let is_new = |it: &&Harmed| declared.harmed.iter().all(|known| known.indicator != it.indicator);
     let harmed =
-        Vec::from_iter(declared.harmed.iter().chain(charge.harmed.iter().filter(is_new)).take(HARMED_MAX).cloned());
-    let is_narrowed = declared.confined_to.is_empty() && !charge.confined_to.is_empty();
-    let says_more =
-        is_first && charge.is_sure && (!declared.is_sure || is_narrowed || charge.is_failing && !declared.is_failing);
-    let says_more = says_more || overflow::is_one(declared) && charge.headline != declared.headline;
-    (says_more || harmed.len() > declared.harmed.len())
-        .then(|| Charge { harmed, ..if says_more { charge } else { declared }.clone() })
+        Vec::from_iter(declared.harmed.iter().chain(own.harmed.iter().filter(is_new)).take(HARMED_MAX).cloned());
+    let is_narrowed = declared.confined_to.is_empty() && !own.confined_to.is_empty();
+    let stays_a_warning = declared.severity() == Severity::Warning && !is_graver;
+    if stays_a_warning && own.severity() == Severity::Critical {
+        return None;
+    }
+    // Failed calls that nobody felt may come to slow requests down.
+    let is_now_felt = stays_a_warning && declared.is_failing && !own.is_failing;
+    let says_more = is_graver
+        || is_now_felt
+        || is_foremost && own.is_sure && (!declared.is_sure || is_narrowed)
+        || overflow::is_one(declared) && own.headline != declared.headline;
+    let mut charge = Charge { harmed, ..if says_more { own } else { declared }.clone() };
+    charge.is_failing &= !stays_a_warning || charge.severity() == Severity::Warning;
+    (says_more || charge.harmed.len() > declared.harmed.len()).then_some(charge)
 }
 
 #[cfg(test)]
@@ -259,7 +292,7 @@ mod tests {
 
     /// Of an incident with no figures: the look that ends it, and whether with an all-clear.
     fn ended_at(letters: &str) -> Option<(usize, bool)> {
-        let (mut recovery_check, declared) = (RecoveryCheck::new(0), accused('A').charge);
+        let (mut recovery_check, declared) = (RecoveryCheck::new(0, 0), accused('A').charge);
         looks(letters).enumerate().find_map(|(step, look)| match recovery_check.weigh(&declared, &look, &[])? {
             Turn::Ended(end, _) => Some((step, end.reason == EndReason::AllClear)),
             Turn::Revised(_) => None,
@@ -268,7 +301,7 @@ mod tests {
 
     #[test]
     fn a_graver_incident_does_not_end_one_that_is_still_seen() {
-        let (mut recovery_check, declared) = (RecoveryCheck::new(0), accused('A'));
+        let (mut recovery_check, declared) = (RecoveryCheck::new(0, 0), accused('A'));
         for mut look in looks(&"B".repeat(40)) {
             look.accused.push(declared.clone());
             assert!(recovery_check.weigh(&declared.charge, &look, &[]).is_none());

@@ -40,7 +40,7 @@ pub(super) async fn slow_traces(
     sources: &Sources,
     since_ms: i64,
     now_ms: i64,
-    earlier: &[(i64, SlowTraces)],
+    earlier: &[(i64, &SlowTraces)],
 ) -> Result<SlowTraces, Problem> {
     let since_ns = since_ms * MILLISECOND_NS;
     let from_ns = (since_ns - USUAL_NS).max(0);

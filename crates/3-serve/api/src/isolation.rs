@@ -30,8 +30,7 @@ const SCRAPED_ROUTE: &str = "/metrics/services";
 const FIELDS_ROUTES: [&str; 2] = ["/api/v1/query/fields", "/tempo/api/v2/search/tags"];
 
 /// Not those of queries' tasks, whose deadlines would pass while a large answer is encoded.
-pub static THREADS: LazyLock<Runtime> =
-    LazyLock::new(|| reading_threads("answer", Priority::Usual, LocalMachine.cores()));
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| reading_threads("answer", Priority::Usual, LocalMachine.cores()));
 /// A [long question](is_long) or a bulky one computes for seconds on end.
 static HEAVY_THREADS: LazyLock<Runtime> =
     LazyLock::new(|| reading_threads("heavy-answer", Priority::Low, LocalMachine.cores()));

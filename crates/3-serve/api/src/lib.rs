@@ -40,9 +40,9 @@ use sources::Sources;
 
 /// The reads and verdicts behind the routes, for what watches the traces unasked.
 pub mod reading {
-    pub use crate::isolation::THREADS;
     pub use crate::reads::Unread;
     pub use crate::sources::{Shared, Sources};
+    pub use crate::status_snapshot::Heard;
     pub use crate::v1::finding::Suspect;
     pub use crate::v1::overview::{Asker, Review, overview_of};
 }

@@ -165,6 +165,10 @@ impl Page {
         self.one(Level, "lag_seconds", "How far linking is behind the agents", status.lag_ms as f64 / 1e3);
         let help = "The age of the oldest stored batch that should be in traces by now";
         self.one(Level, "backlog_seconds", help, status.backlog_ms as f64 / 1e3);
+        if let Some(lag_ms) = status.watch_lag_ms {
+            let help = "The age of the oldest second that the watch for incidents has yet to judge";
+            self.one(Level, "watch_lag_seconds", help, lag_ms as f64 / 1e3);
+        }
         let storage = &status.storage;
         for (name, help, value) in [
             ("blobs", "Stored files", storage.blobs),

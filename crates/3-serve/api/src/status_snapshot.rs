@@ -85,6 +85,17 @@ pub struct StatusSummary {
     pub(crate) unknown: bool,
 }
 
+/// How far traces have come, in Unix milliseconds.
+#[derive(Default)]
+pub struct Heard {
+    /// What agents had shipped by then is in traces.
+    pub sealed_ms: i64,
+    /// The hosts whose agents have shipped less, and may still ship the rest.
+    pub hosts_ms: BTreeMap<Name, i64>,
+    /// Otherwise some hosts' accounts are out of reach.
+    pub is_whole: bool,
+}
+
 /// Whether an answer may lack traces, and why.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Coverage {
@@ -176,6 +187,18 @@ impl StatusSnapshot {
     pub fn unheard_seconds(&self, host: Name) -> f64 {
         let lag_ms = self.lag_ms.max(self.lags_ms.get(&host).copied().unwrap_or(0));
         if lag_ms > USUAL_LAG_MS { lag_ms as f64 / 1e3 } else { 0.0 }
+    }
+
+    /// `None` if the status is out of reach.
+    pub fn heard(&self) -> Option<Heard> {
+        let ago = |lag_ms: u64| self.taken_ns / MILLISECOND_NS - lag_ms as i64;
+        let late = self.late_by_ms.iter().map(|&(host, lag_ms)| (host, lag_ms.max(self.late_backlog_ms)));
+        let hosts = late.chain(self.stopped_late_by_ms.iter().chain(&self.silent_for_ms).copied());
+        self.is_live.then(|| Heard {
+            sealed_ms: ago(self.lag_ms.max(USUAL_LAG_MS)),
+            hosts_ms: hosts.map(|(host, lag_ms)| (host, ago(lag_ms + USUAL_LAG_MS))).collect(),
+            is_whole: !self.unknown,
+        })
     }
 
     /// Requests that began before this time, and took no longer than `duration_ns`, should be final by now.

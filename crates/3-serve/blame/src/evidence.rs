@@ -240,6 +240,13 @@ impl Evidence {
         closure([service], |callee| self.edges_to(Party::Service(callee)).map(|edge| edge.caller))
     }
 
+    /// All to which a party's calls lead, and all whose calls lead to it, in any number of hops.
+    pub fn in_line_with(&self, party: Party) -> BTreeSet<Party> {
+        let callees = |caller| self.edges_from(caller).iter().map(|edge| edge.callee);
+        let below = closure(party.service(), |caller| callees(caller).filter_map(Party::service));
+        self.callers_of(party).into_iter().map(Party::Service).chain(below.into_iter().flat_map(callees)).collect()
+    }
+
     pub(crate) fn edge(&self, caller: Name, callee: Party) -> Option<&Edge> {
         let edges = self.edges_from(caller);
         edges.binary_search_by_key(&callee, |edge| edge.callee).ok().map(|at| &edges[at])

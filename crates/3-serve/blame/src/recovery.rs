@@ -279,7 +279,7 @@ impl Evidence {
     }
 
     /// In any number of hops.
-    fn callers_of(&self, party: Party) -> BTreeSet<Name> {
+    pub(crate) fn callers_of(&self, party: Party) -> BTreeSet<Name> {
         self.edges_to(party).flat_map(|edge| self.upstream(edge.caller)).collect()
     }
 

@@ -25,7 +25,6 @@ const MILD_STEPS_MIN: usize = 4;
 const UNSETTLED_SECONDS: f64 = 5.0;
 /// A slowdown that is younger is spread over this time.
 const LASTING_SECONDS: f64 = 10.0;
-const PARTIES_MAX: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Case<'a> {
@@ -60,8 +59,8 @@ pub struct Verdict {
 }
 
 impl Case<'_> {
-    /// `accusations` and `requests` are the period's, to the second.
-    pub fn decide(&self, accusations: &[Accusation], requests: f64) -> Verdict {
+    /// `accusations` and `requests` are the period's, to the second. The ranking is cut at `parties_max`.
+    pub fn decide(&self, accusations: &[Accusation], requests: f64, parties_max: usize) -> Verdict {
         let (blames, Expenses { places: expenses, new_entry }) = (self.blame(accusations), self.expenses());
         let slowdowns = expenses.iter().filter_map(|Expense { slowdown, added_ns, .. }| {
             let (culprit, spell) = slowdown.as_ref().map(|it| (it.culprit.clone(), Some(it.spell)))?;
@@ -77,7 +76,7 @@ impl Case<'_> {
         let is_finding =
             |harm: &Harm| harm.symptom != Symptom::Slowness || self.stands_out(harm, &expenses, usual_ns) == Some(true);
         let is_slower = slow().any(|harm| self.stands_out(harm, &expenses, usual_ns).is_some());
-        let mut ranking = self.rank(&harms, is_finding).into_iter();
+        let mut ranking = self.rank(&harms, is_finding, parties_max).into_iter();
         let (headline, besides) = (ranking.next(), ranking.collect());
         let new_entry = new_entry.map(|entry| Unusual { entry: Some(entry), sign: Sign::NewAndHeavy });
         let failed = accusations.iter().map(|it| it.requests).sum();
@@ -110,7 +109,7 @@ impl Case<'_> {
     }
 
     /// The parties that have a finding, each by its gravest symptom, and the one with most harm first.
-    fn rank(&self, harms: &[Harm], is_finding: impl Fn(&Harm) -> bool) -> Vec<Harm> {
+    fn rank(&self, harms: &[Harm], is_finding: impl Fn(&Harm) -> bool, parties_max: usize) -> Vec<Harm> {
         let findings = Vec::from_iter(harms.iter().filter(|harm| is_finding(harm)));
         let timeline = &self.fleet.timeline;
         let is_news = |harm: &Harm| harm.spell.is_some() && harm.symptom != Symptom::FailedCalls;
@@ -138,7 +137,7 @@ impl Case<'_> {
         ranking.sort_by(|a, b| {
             weights[&b.culprit.party].total_cmp(&weights[&a.culprit.party]).then(b.weight().total_cmp(&a.weight()))
         });
-        ranking.truncate(PARTIES_MAX);
+        ranking.truncate(parties_max);
         for harm in ranking.iter_mut().filter(|harm| self.company(harm).is_some()) {
             harm.culprit.doubt(Doubt::InCompany);
         }

@@ -30,6 +30,18 @@ pub struct Alerting {
     /// Those that an address had until a time, in Unix nanoseconds.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) former_names: BTreeMap<(IpAddr, i64), String>,
+    /// From level 6.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub watched: Option<Watched>,
+}
+
+/// How far the watch for incidents has come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watched {
+    /// It has judged all requests that began before this time, as far as agents have shipped them.
+    pub until_ms: i64,
+    /// Its suspicions and proofs of recovery, in a form that only the watch reads.
+    pub findings: Bytes,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,7 +56,7 @@ pub struct Counted {
 }
 
 /// Times are Unix milliseconds.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Incident {
     /// When it was declared.
     pub id: i64,
@@ -58,6 +70,15 @@ pub struct Incident {
     /// From level 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub routing: Option<Routing>,
+    /// From level 6: how often it has had news for its receivers, and the last such edition that each has accepted.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub edition: u32,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub told_editions: BTreeMap<u32, u32>,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 /// What its notices are routed by. Alertmanager knows an alert by these, so each severity is an alert of its own.
@@ -203,6 +224,9 @@ pub enum AlertingCommand {
         charge: Box<Charge>,
         slow: SlowTraces,
         end: Option<Ending>,
+        /// From level 6: its receivers are to be told again.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_news: bool,
     },
     /// One that has ended stays as it is.
     Close {
@@ -213,6 +237,8 @@ pub enum AlertingCommand {
         id: i64,
         receiver: u32,
         stage: Stage,
+        #[serde(default, skip_serializing_if = "is_zero")]
+        edition: u32,
     },
     Notify {
         receivers: Vec<Receiver>,
@@ -221,6 +247,8 @@ pub enum AlertingCommand {
     NameAddresses(Vec<(IpAddr, Option<String>)>),
     /// From level 4: the receivers of these numbers stay the same, with their addresses encrypted.
     Encrypt(Vec<(u32, Receiver)>),
+    /// From level 6. One from a leader that has been replaced only makes the next judge some time again.
+    Watched(Watched),
 }
 
 impl Catalog {
@@ -280,6 +308,12 @@ impl Incident {
         self.charge.harmed = Vec::new();
     }
 
+    /// Whether a receiver that has not had its end lacks its last edition.
+    pub fn has_news_for(&self, receiver: u32) -> bool {
+        self.told.get(&receiver) != Some(&Stage::Ended)
+            && self.told_editions.get(&receiver).copied().unwrap_or(0) < self.edition
+    }
+
     pub fn stage(&self) -> Stage {
         if self.end.is_some() { Stage::Ended } else { Stage::Begun }
     }
@@ -304,24 +338,29 @@ impl Alerting {
                 oldest_ended.filter(|_| self.incidents.len() > INCIDENTS_MAX).map(|index| self.incidents.remove(index));
             }
             AlertingCommand::Count { .. } | AlertingCommand::Declare { .. } => return Err(Rejection::Conflict),
-            AlertingCommand::Revise { id, charge, slow, end } => {
+            AlertingCommand::Revise { id, charge, slow, end, is_news } => {
                 let incident = self.incidents.iter_mut().rfind(|it| it.id == id && it.end.is_none());
                 let incident = incident.ok_or(Rejection::Conflict)?;
                 if let Some(Routing { severities, .. }) = &mut incident.routing {
                     severities.insert(charge.severity().max(severities.last().copied().unwrap_or(Severity::Warning)));
                 }
                 (incident.charge, incident.slow) = (*charge, slow);
+                incident.edition += u32::from(is_news);
                 end.into_iter().for_each(|end| incident.finish(end));
             }
             AlertingCommand::Close { id, until_ms } => {
                 let incident = self.incidents.iter_mut().rfind(|it| it.id == id).ok_or(Rejection::Conflict)?;
                 incident.finish(Ending { until_ms, reason: EndReason::Closed });
             }
-            AlertingCommand::Told { id, receiver, stage } => {
+            AlertingCommand::Told { id, receiver, stage, edition } => {
                 let incident = self.incidents.iter_mut().rfind(|it| it.id == id).ok_or(Rejection::Conflict)?;
                 let told = incident.told.entry(receiver).or_insert(stage);
                 *told = stage.max(*told);
+                if incident.told_editions.get(&receiver).copied().unwrap_or(0) < edition {
+                    incident.told_editions.insert(receiver, edition);
+                }
             }
+            AlertingCommand::Watched(watched) => self.watched = Some(watched),
             AlertingCommand::Notify { receivers, link } => self.notify_only(receivers, link),
             AlertingCommand::Encrypt(mut receivers) => {
                 receivers.retain(|(number, _)| self.notify.receivers.contains_key(number));
@@ -342,7 +381,7 @@ impl Alerting {
     /// A backup's incidents are its cluster's, which may run on. A restored one lists them up to the backup's time, and tells
     /// nobody of them.
     pub(crate) fn disown_incidents(&mut self, backup_ns: i64) {
-        self.restored_ms = backup_ns / MILLISECOND_NS;
+        (self.restored_ms, self.watched) = (backup_ns / MILLISECOND_NS, None);
         for incident in &mut self.incidents {
             incident.finish(Ending { until_ms: self.restored_ms, reason: EndReason::NoLongerSeen });
             incident.told = self.notify.receivers.keys().map(|&number| (number, Stage::Ended)).collect();
@@ -376,16 +415,12 @@ mod tests {
     use super::*;
 
     fn declare(after: Option<i64>, id: i64) -> AlertingCommand {
-        let (charge, slow, told) = Default::default();
-        AlertingCommand::Declare {
-            after,
-            incident: Box::new(Incident { id, since_ms: 0, end: None, charge, slow, told, routing: None }),
-        }
+        AlertingCommand::Declare { after, incident: Box::new(Incident { id, ..Incident::default() }) }
     }
 
     fn end(id: i64) -> AlertingCommand {
         let end = Some(Ending { until_ms: 0, reason: EndReason::AllClear });
-        AlertingCommand::Revise { id, charge: Box::default(), slow: SlowTraces::default(), end }
+        AlertingCommand::Revise { id, charge: Box::default(), slow: SlowTraces::default(), end, is_news: false }
     }
 
     #[test]
@@ -416,7 +451,7 @@ mod tests {
     fn a_receiver_with_a_new_password_is_still_owed_its_notices() {
         let notify = |url: &str| AlertingCommand::Notify { receivers: vec![Receiver::Webhook(url.into())], link: None };
         let (mut alerting, told) =
-            (Alerting::default(), AlertingCommand::Told { id: 1, receiver: 1, stage: Stage::Begun });
+            (Alerting::default(), AlertingCommand::Told { id: 1, receiver: 1, stage: Stage::Begun, edition: 0 });
         for command in [notify("http://u:old@a/"), declare(None, 1), told, end(1), notify("http://u:new@a/")] {
             alerting.apply(command).unwrap();
         }
@@ -429,9 +464,12 @@ mod tests {
         let notify = AlertingCommand::Notify { receivers: vec![hook("token")], link: None };
         let encrypt = AlertingCommand::Encrypt(vec![(1, hook("#1")), (2, hook("#removed"))]);
         let mut alerting = Alerting::default();
-        for command in
-            [notify, declare(None, 1), AlertingCommand::Told { id: 1, receiver: 1, stage: Stage::Begun }, encrypt]
-        {
+        for command in [
+            notify,
+            declare(None, 1),
+            AlertingCommand::Told { id: 1, receiver: 1, stage: Stage::Begun, edition: 0 },
+            encrypt,
+        ] {
             alerting.apply(command).unwrap();
         }
         assert_eq!(alerting.notify.receivers, BTreeMap::from([(1, hook("#1"))]));
@@ -445,7 +483,7 @@ mod tests {
             link: None,
         };
         let (mut alerting, told) =
-            (Alerting::default(), AlertingCommand::Told { id: 2, receiver: 1, stage: Stage::Begun });
+            (Alerting::default(), AlertingCommand::Told { id: 2, receiver: 1, stage: Stage::Begun, edition: 0 });
         for command in [notify(&["a"]), declare(None, 1), end(1), declare(Some(1), 2), told, notify(&["b", "a"])] {
             alerting.apply(command).unwrap();
         }

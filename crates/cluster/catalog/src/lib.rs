@@ -36,7 +36,7 @@ mod write_off;
 
 pub use alerting::{
     Alerting, AlertingCommand, Charge, Counted, EndReason, Ending, Harmed, Ill, Incident, Indicator, Receiver, Routing,
-    Severity, Stage, Subject,
+    Severity, Stage, Subject, Watched,
 };
 pub use budget::Allowance;
 pub use command::{

@@ -197,6 +197,11 @@ impl State {
             unaccounted_hosts: Vec::new(),
             lag_ms: if self.is_fleet_cut_off() { 0 } else { backlog_ms },
             backlog_ms: backlog_ms.max(self.withheld.since_ns().map_or(0, |ns| age_ms(self.now.time_ns, ns))),
+            watch_lag_ms: self
+                .alerting
+                .watched
+                .as_ref()
+                .map(|watched| age_ms(now_ns, watched.until_ms.saturating_mul(MILLISECOND_NS))),
             present_since_ns: self.live_window().map(|live_window| live_window.from_ns - ahead_ns),
             ledger: Ledger { in_traces: totals.spans, expired: totals.spans_expired, ..self.hosts.forgotten.clone() },
             retention: self.retention_status(members),

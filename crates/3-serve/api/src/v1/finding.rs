@@ -1,6 +1,8 @@
 //! The one sentence that an overview comes to: the model's verdict in words, or why there is none.
 
-use reqpath_blame::{Evidence, Fault, Harm, Sign, Steps, Symptom, Unusual, Verdict};
+use std::collections::BTreeSet;
+
+use reqpath_blame::{Doubt, Evidence, Fault, Harm, Sign, Steps, Symptom, Unusual, Verdict};
 use reqpath_catalog::Harmed;
 use reqpath_records::{MILLISECOND_NS, TraceId};
 use serde::{Deserialize, Serialize};
@@ -76,17 +78,20 @@ pub struct Finding {
 /// One party of a verdict, with what it takes to tell an incident from a hiccup.
 pub struct Suspect {
     pub finding: Finding,
+    /// Otherwise its own harm is only slowness, whoever else fails.
+    pub is_failing: bool,
     /// It would be sure if no other party had harm.
     pub is_clear: bool,
     /// Users' requests certainly fail, whoever's fault that is.
     pub is_certain: bool,
     /// Otherwise only calls fail that no request depends on.
     pub is_felt: bool,
-    /// The last step in which it was worse than usual.
-    pub last_hot: Option<Period>,
+    /// The period's steps in which it was worse than usual.
+    pub hot: Vec<Period>,
     /// The last step before that began, unless it shows only against samples from long before.
     pub last_calm: Option<Period>,
-    pub first_hot: Option<Period>,
+    /// The parties whose trouble may be the same: its callers and callees in any number of hops, and its rivals.
+    pub kin: BTreeSet<String>,
     pub harmed: Vec<Harmed>,
     pub harm: Harm,
 }
@@ -117,6 +122,10 @@ pub(super) struct Grounds<'a> {
 
 fn sentences(parts: impl IntoIterator<Item = Option<String>>) -> String {
     parts.into_iter().flatten().collect::<Vec<_>>().join(" ")
+}
+
+fn is_of_time(harm: &Harm) -> bool {
+    matches!(harm.symptom, Symptom::Slowness | Symptom::Lag)
 }
 
 fn two_digits(amount: f64) -> i64 {
@@ -207,15 +216,20 @@ impl Grounds<'_> {
     pub fn suspects(&self) -> Vec<Suspect> {
         let suspect = |harm @ Harm { culprit, .. }: &Harm| Suspect {
             finding: self.accuse(harm),
+            is_failing: !is_of_time(harm),
             is_clear: culprit.is_clear(),
             is_certain: self.evidence_loader.fleet.are_failures_certain(harm),
             is_felt: harm.symptom != Symptom::FailedCalls,
-            last_hot: self.evidence_loader.last_of(harm.hot()),
+            hot: self.evidence_loader.each_of(harm.hot()).collect(),
             last_calm: self
                 .evidence_loader
                 .last_of(harm.calm())
                 .filter(|_| (harm.calm() & self.evidence_loader.fleet.timeline.distant).is_empty()),
-            first_hot: self.evidence_loader.each_of(harm.hot()).next(),
+            kin: {
+                let rivals = culprit.doubts().filter(|it| !matches!(it, Doubt::Shared(_))).filter_map(Doubt::rival);
+                let in_line = self.evidence_loader.fleet.in_line_with(culprit.party);
+                in_line.into_iter().chain(rivals).map(|it| it.to_string()).collect()
+            },
             harmed: self.evidence_loader.fleet.harmed_by(harm),
             harm: harm.clone(),
         };
@@ -360,11 +374,7 @@ impl Grounds<'_> {
         ]);
         let rivals = culprit.doubts().filter(|_| !sure).filter_map(|doubt| doubt.rival());
         Finding {
-            mood: if matches!(harm.symptom, Symptom::Slowness | Symptom::Lag) && !has_new_failures {
-                Mood::Slow
-            } else {
-                Mood::Failing
-            },
+            mood: if is_of_time(harm) && !has_new_failures { Mood::Slow } else { Mood::Failing },
             headline: format!("{claim}{conduct}{hedge}"),
             detail,
             sure,

@@ -104,8 +104,9 @@ pub(super) async fn incidents(State(sources): Shared, Query(query): Query<Incide
     };
     let list = |Alerting { incidents, notify, .. }: &Alerting| {
         let view = |incident: &Incident| {
-            let untold =
-                notify.receivers.iter().filter(|(number, _)| incident.told.get(number) != Some(&incident.stage()));
+            let untold = notify.receivers.iter().filter(|&(&number, _)| {
+                incident.told.get(&number) != Some(&incident.stage()) || incident.has_news_for(number)
+            });
             IncidentView {
                 untold: untold.map(|(_, receiver)| receiver.to_string()).collect(),
                 ..IncidentView::of(incident)

@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::State;
 use futures::future::OptionFuture;
-use reqpath_blame::Doubt;
-use reqpath_records::{Kind, MILLISECOND_NS};
+use reqpath_blame::{Doubt, Symptom};
+use reqpath_records::{FINAL_WITHIN_NS, Kind, MILLISECOND_NS};
 use reqpath_store::{Filter, OPERATION_GRAIN_NS, REQUEST_GRAIN_NS, Rollup, RollupQuery, Search};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -27,6 +27,10 @@ const CHART_STEPS_MAX: i64 = 120;
 const FAILURE_GROUPS_MAX: usize = 100;
 const SLOWDOWNS_MAX: usize = 50;
 const ENTRIES_MAX: usize = 500;
+/// Of a verdict's ranking: for a reader, who is told of two, and for the watch, which must tell of each.
+const PARTIES_MAX: [usize; 2] = [8, 256];
+/// Each slowdown's traces take a search.
+const CORROBORATED_MAX: usize = 8;
 const REACHING_TRACES: usize = 200;
 const REACHING_ENTRIES_MAX: usize = 8;
 /// A baseline is this many times as long as its period, if that much is stored.
@@ -137,6 +141,8 @@ pub struct Review {
     pub suspects: Vec<Suspect>,
     /// Whether enough is missing from the period to hide an incident.
     pub is_blind: bool,
+    /// Otherwise some stored traces were out of reach.
+    pub is_whole: bool,
     pub evidence_loader: EvidenceLoader,
 }
 
@@ -152,13 +158,13 @@ pub async fn overview_of(sources: &Sources, query: OverviewQuery, asker: Asker) 
     let OverviewQuery { entry_service, entry_method, .. } = query.clone();
     let mut scope =
         Scope { entry_service, entry_method, labels: Label::pairs(&query.label), usual_until_ms, ..Scope::default() };
-    scope.is_repeated = asker != Asker::Reader;
+    let is_watch = asker != Asker::Reader;
+    scope.is_repeated = is_watch && asked.until_ns() >= status_snapshot.now_ns - FINAL_WITHIN_NS;
     // Requests that hang are in no trace, so the time since the newest one is judged too.
     let watched = stored.and_then(|stored| status_snapshot.observed(stored).overlap(asked)).unwrap_or(asked);
     let evidence_loader = EvidenceLoader::hold(sources, &mut scope, watched, stored, &status_snapshot).await?;
     let tally = async |period| {
-        let requests =
-            scope.rollup(sources, RollupQuery { without_entries: scope.is_repeated, ..whole(period, false) }).await?;
+        let requests = scope.rollup(sources, RollupQuery { without_entries: is_watch, ..whole(period, false) }).await?;
         Ok::<_, Problem>(Tally { seconds: seconds_covered(&requests, stored), requests })
     };
     let (now, before, chart) = tokio::try_join!(
@@ -168,14 +174,19 @@ pub async fn overview_of(sources: &Sources, query: OverviewQuery, asker: Asker) 
     )?;
     let before = before.filter(|before| before.requests.steps[0].requests.count > 0);
     let case = evidence_loader.case();
-    let mut verdict = case.decide(&now.requests.failures, now.requests.steps[0].requests.count as f64);
+    let mut verdict = case.decide(
+        &now.requests.failures,
+        now.requests.steps[0].requests.count as f64,
+        PARTIES_MAX[usize::from(is_watch)],
+    );
     verdict.unusual = verdict.unusual.or(recurring(sources, &scope, &evidence_loader, watched, &verdict.stalls).await?);
     let mut example = None;
     if let Some(harm) = &mut verdict.headline {
         example = corroborate(sources, &scope, period, &evidence_loader, &verdict.expenses, harm).await?;
     }
     // Each of the others may get an incident of its own.
-    for harm in verdict.besides.iter_mut().filter(|it| asker != Asker::Reader && it.culprit.is_clear()) {
+    let slow = verdict.besides.iter_mut().filter(|it| is_watch && it.symptom == Symptom::Slowness);
+    for harm in slow.filter(|it| it.culprit.is_clear()).take(CORROBORATED_MAX) {
         corroborate(sources, &scope, period, &evidence_loader, &verdict.expenses, harm).await?;
     }
     // A long trouble fills the time just before the period, and is then held against an earlier one.
@@ -278,7 +289,7 @@ pub async fn overview_of(sources: &Sources, query: OverviewQuery, asker: Asker) 
         against: None,
         coverage,
     };
-    Ok(Review { overview, suspects, is_blind, evidence_loader })
+    Ok(Review { overview, suspects, is_blind, is_whole: scope.unread.cause().is_none(), evidence_loader })
 }
 
 fn last_request_ms(chart: &Rollup) -> Option<i64> {

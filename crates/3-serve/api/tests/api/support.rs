@@ -101,7 +101,8 @@ impl Health for Cluster {
             long_requests: vec![],
             held_calls: vec![],
         };
-        let mut status = Status { now_ns: NOW_NS, agents: vec![agent], ..Status::default() };
+        let mut status =
+            Status { now_ns: NOW_NS, agents: vec![agent], watch_lag_ms: Some(15_000), ..Status::default() };
         status.unaccounted_hosts = self.unaccounted_hosts.clone();
         status.ledger.unseen.insert("kernel_dropped_packets".into(), 1);
         if self.out_of_reach { Err("no leader".into()) } else { Ok(status) }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use reqpath_catalog::{AlertingCommand, Command, Receiver};
+use reqpath_catalog::{AlertingCommand, Charge, Command, Incident, Receiver};
 use reqpath_faults::simulated::{Fault, InjectedFault, Rig, SECOND, Scenario};
 use reqpath_sim::Workload;
 use tokio::time::sleep;
@@ -222,4 +222,31 @@ fn a_refused_notice_holds_up_no_other_incidents() {
         order(rig, AlertingCommand::Close { id, until_ms: rig.world.now_ns() / 1_000_000 }).await
     });
     assert!(notices.iter().any(|it| it.contains(r#""service":"index""#)), "{notices:?}");
+}
+
+/// The leader is killed every 25 s. A workload has one effect for each service, so the failures are ordered.
+#[test]
+fn a_slowdown_that_becomes_an_outage_is_told_as_critical_however_often_leaders_change() {
+    let worsen = async |rig: &Rig| {
+        sleep(65 * SECOND).await;
+        let Incident { id, charge, slow, .. } =
+            rig.cluster.any().catalog().unwrap().read(|it| it.alerting.incidents[0].clone());
+        let charge = Box::new(Charge { is_failing: true, ..charge });
+        order(rig, AlertingCommand::Revise { id, charge, slow, end: None, is_news: true }).await
+    };
+    let kills = [50, 75, 100].map(|at_s| InjectedFault::at_worst(Fault::Kill, at_s * SECOND, 3 * SECOND));
+    let receivers = [Receiver::Alertmanager, Receiver::Webhook].map(|kind| kind("http://pager".into()));
+    side_by_side(receivers.into_iter(), |receiver| {
+        let notices = sent_to(receiver, &shop(1, 110, [22, 110], SLOW, &kills), worsen);
+        let first_critical = notices.iter().position(|it| it.contains(r#""severity":"critical""#));
+        assert!(first_critical.is_some_and(|at| at > 0), "{notices:?}");
+    });
+}
+
+#[test]
+fn an_outage_is_told_though_it_began_and_ended_while_no_node_ran_or_no_agent_was_heard() {
+    side_by_side((1..).zip([Fault::RestartAll, Fault::FleetCut]), |(seed, fault)| {
+        let injected_fault = InjectedFault::at_worst(fault, 30 * SECOND, 190 * SECOND);
+        assert_eq!(told(&shop(seed, 290, [40, 60], FAILING, &[injected_fault])).notices, ONCE, "{fault:?}");
+    });
 }

@@ -5,6 +5,7 @@
 mod incidents;
 mod mesh;
 mod replay;
+mod unsteady;
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,20 @@
+# Late looks
+
+**The problem.** The watch looked only at the last 12 to 22 s, and now and then at two minutes. An outage was missed if looks were slow, no node led, or its traces came late ([K1031](bugs/K1031-slow-looks-miss-an-outage.md)).
+
+| Option | What speaks against it |
+| --- | --- |
+| One cursor that replays the usual looks in their order | Looks that take longer than their spacing never catch up. After an hour with no leader, an outage of the present waits behind 1,800 rounds |
+| Widening the look at the present back to the last one | A hiccup is told from an incident by outlasting the period, so it would page. A day's gap would have steps of an hour |
+| A cursor that waits for the latest agent | A large fleet always has a dead one, which would hold all late looks up for as long as it is awaited |
+| **A set of owed steps, beside the unchanged looks at the present** | Chosen. It needs rules for harm that one look sees whole, and for not telling anything twice |
+
+These were weighed by reasoning, and only the last was built.
+
+**What is owed.** Each round notes the steps for which traces have come since the last: by the cluster's lag, and by the watermark of each late or silent agent. Two looks at the present settle a step.
+One that slips out of them first is owed. The catalog keeps only the oldest such time, so a next leader may judge some steps again. Harm that overlaps an incident of its service is not told twice.
+
+**A wrong first try.** An incident that a late look had found was followed with one look from its harm to the present. That joined an outage from second 100 to 120 with another from 300 to 330, and dated the end at 350.
+It is now followed in its own time, 40 s each round, and late looks wait for it. The same carries an open incident through a time with no leader.
+
+**Limits.** A late look does not know what was open at the time. An earlier bout of a service that has an incident now gets none of its own.
