@@ -1,6 +1,6 @@
 //! When one service's trouble may be only another's echo. Otherwise each is judged by its own harm, wherever it ranks.
 
-use reqpath_catalog::{Charge, Ill, Severity, Subject};
+use reqpath_catalog::{Charge, Ill, Subject};
 use reqpath_records::Name;
 
 use super::judge::Accused;
@@ -32,13 +32,14 @@ impl Accused {
         !self.kin.contains(&other.service) && (harms_no_entry || are_apart(&self.charge, other))
     }
 
-    /// Whether users' requests fail with it, and the other would wake nobody for them.
+    /// Whether it is surely critical, and the other would wake nobody.
     fn is_graver_than(&self, other: &Charge) -> bool {
-        self.fails_for_sure() && other.severity() == Severity::Warning
+        (self.is_clear || self.is_certain) && self.charge.severity() > other.severity()
     }
 
+    /// Whether users' requests have failed, and that is no hiccup.
     pub fn fails_for_sure(&self) -> bool {
-        self.charge.severity() == Severity::Critical && (self.is_clear || self.is_certain)
+        self.has_failed_requests && self.is_clear || self.is_certain
     }
 
     /// Whether what is told of the other says nothing of this.

@@ -32,6 +32,8 @@ const LOOKS_MISSED_MAX: u32 = 2;
 #[derive(Clone, Default)]
 pub(super) struct Accused {
     pub charge: Charge,
+    /// Its harm is users' requests that have failed, and not such as may yet end well.
+    pub has_failed_requests: bool,
     /// It would be sure if nobody else were accused.
     pub is_clear: bool,
     /// Users' requests certainly fail, whoever's fault that is.
@@ -62,7 +64,6 @@ pub(super) struct Look {
     /// Otherwise some stored traces were out of reach.
     pub is_whole: bool,
     pub requests: u64,
-    pub has_failed_requests: bool,
 }
 
 /// Follows the services that looks of one reach accuse, and that have no incident.
@@ -96,8 +97,8 @@ impl Accused {
     }
 
     /// The same rules for a late look. Its traces are all in, so a second would see no more.
-    pub fn was_an_incident(&self, look: &Look) -> bool {
-        let has_failed = self.charge.is_failing && self.is_clear && look.has_failed_requests || self.is_certain;
+    pub fn was_an_incident(&self) -> bool {
+        let has_failed = self.has_failed_requests && self.is_clear || self.is_certain;
         self.felt_after_ms.is_some() && (has_failed || self.hot.len() >= LASTING_STEPS_MIN)
     }
 }
@@ -127,7 +128,7 @@ impl Suspicion {
             let (first_ms, proven_ms) =
                 before.remove(&charge.service).map_or((now_ms, None), |it| (it.first_ms, it.proven_ms));
             let is_foremost = is_foremost(&look.accused, at);
-            let is_proven = charge.is_failing && charge.is_sure && look.has_failed_requests
+            let is_proven = accused.has_failed_requests && charge.is_sure
                 || accused.is_certain && (accused.is_settled || now_ms - first_ms >= SETTLES_WITHIN_MS)
                 || accused.goes_on_since(first_ms, self.reach_ms);
             let proven_ms = (is_foremost && is_proven).then(|| proven_ms.unwrap_or(now_ms));
@@ -159,14 +160,13 @@ pub(super) mod tests {
             is_blind: false,
             is_whole: true,
             requests: 500,
-            has_failed_requests: letter != 'J',
         })
     }
 
     pub fn accused(letter: char) -> Accused {
         let (service, is_sure) = (letter.to_uppercase().collect(), letter.is_uppercase());
         let charge = Charge { service, is_failing: letter != 'S', is_sure, ..Charge::default() };
-        Accused { charge, is_clear: is_sure, ..Accused::default() }
+        Accused { charge, has_failed_requests: !"JS".contains(letter), is_clear: is_sure, ..Accused::default() }
     }
 
     fn declared_at(letters: &str) -> Option<usize> {

@@ -110,6 +110,21 @@ impl Series {
         usual.in_tail(overdue_class()) >= FEW && oldest_seconds.is_some_and(|it| it <= longest_seconds)
     }
 
+    /// Whether such a burst of long spans has come and ended well in these steps. Those of a batch are overdue together.
+    pub fn has_had_such_a_burst(&self, calm: Steps, timeline: &Timeline) -> bool {
+        let calm = calm & timeline.recent();
+        let long = calm
+            .iter()
+            .map(|step| &self.steps()[step])
+            .map(|it| it.in_tail(overdue_class()) - it.troubled(&FAILED).spans);
+        let burst = long.clone().fold(0.0, f64::max) - quantile(long, HALF).unwrap_or(0.0).max(0.0);
+        let usually = self.overdue_seconds(timeline).over(calm).rate();
+        let longest_seconds = tail_from_ns(self.over(calm).tail_classes()) / SECOND_NS as f64;
+        burst > 0.0
+            && self.held() <= by_chance(usually) + DOUBLED * burst
+            && self.overdue.iter().all(|it| it.age_seconds <= longest_seconds)
+    }
+
     /// How many are overdue now.
     pub fn held(&self) -> f64 {
         self.overdue.iter().map(|it| it.count).sum()

@@ -3,6 +3,7 @@
 use reqpath_api::reading::{Asker, Review, Suspect, overview_of};
 use reqpath_api::v1::{Mood, OverviewQuery};
 use reqpath_api::{Moment, Period, Problem};
+use reqpath_blame::Symptom;
 use reqpath_catalog::Charge;
 
 use super::Watch;
@@ -27,6 +28,7 @@ fn accused(suspect: Suspect) -> Option<Accused> {
     };
     Some(Accused {
         charge,
+        has_failed_requests: harm.symptom == Symptom::Failures,
         is_clear,
         is_certain,
         is_settled: harm.culprit.is_settled(),
@@ -68,7 +70,6 @@ impl Watch {
             is_blind,
             is_whole,
             requests: overview.totals.requests.calls,
-            has_failed_requests: overview.totals.requests.failed > 0,
             accused: suspects.into_iter().filter_map(accused).collect(),
         };
         let readings = charge.harmed.iter().map(|it| evidence_loader.fleet.read(it, &charge.service));

@@ -137,7 +137,7 @@ impl Watch {
             };
             !self.is_known(past, it, now_ms) && past.beside(it).all(is_untold)
         });
-        let is_due = |&at: &usize| is_foremost(&look.accused, at) && look.accused[at].was_an_incident(&look);
+        let is_due = |&at: &usize| is_foremost(&look.accused, at) && look.accused[at].was_an_incident();
         match (0..look.accused.len()).find(is_due) {
             Some(_) if past.is_overflowing() => Ok(None),
             Some(at) => Ok(Some((look.accused.swap_remove(at), look.period))),

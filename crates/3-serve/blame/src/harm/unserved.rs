@@ -44,7 +44,8 @@ impl Case<'_> {
         let timeline = &self.fleet.timeline;
         let open = Vec::from_iter(flow.work().filter_map(|series| {
             let unended = series.unended(timeline.period, timeline);
-            let held = series.lacks_answers(timeline).map(|contrast| (series.held() + unended, contrast));
+            let lack = series.lacks_answers(timeline).filter(|it| !series.has_had_such_a_burst(it.calm, timeline));
+            let held = lack.map(|contrast| (series.held() + unended, contrast));
             let never_ended = || Some((unended, series.troubles(&[Trouble::NoEnd]).spell(timeline, DOUBLED)?));
             held.or_else(|| (unended > 0.0).then(never_ended)?).map(|(open, contrast)| (series.method, open, contrast))
         }));
@@ -123,8 +124,10 @@ impl Case<'_> {
     fn unanswered_calls(&self, callee: Party) -> Option<Harm> {
         let (timeline, edges) = (&self.fleet.timeline, self.requests.edges_to(callee));
         let series = edges.flat_map(|edge| edge.flow.work().map(|it| (edge.caller, it)));
-        let (caller, method, contrast) =
-            series.clone().find_map(|(caller, it)| Some((caller, it.method, it.lacks_answers(timeline)?)))?;
+        let (caller, method, contrast) = series.clone().find_map(|(caller, it)| {
+            let lack = it.lacks_answers(timeline).filter(|lack| !it.has_had_such_a_burst(lack.calm, timeline));
+            Some((caller, it.method, lack?))
+        })?;
         let track = Track::sum(series.map(|(_, it)| &**it));
         let (answers, usual) = (track.per(Figures::well, &timeline.seconds), track.over(contrast.calm));
         // What cannot be read may be polls, which are answered in bursts and held in between.

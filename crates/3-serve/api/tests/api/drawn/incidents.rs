@@ -7,7 +7,7 @@ use std::time::Duration;
 use reqpath_alerting::{Past, Watch};
 use reqpath_api::v1::Mood;
 use reqpath_catalog::{Alerting, AlertingCommand, EndReason};
-use reqpath_records::{MILLISECOND_NS, Trace};
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, Trace};
 use reqpath_store::MemoryTraces;
 use tokio::time::sleep;
 
@@ -536,5 +536,32 @@ async fn a_callees_failures_do_not_explain_the_gap_in_its_calls_before_them() {
     for (period, finding) in overviews.filter(|&([since, until], _)| since < 78 && until >= 84) {
         let is_callees = finding.sure && finding.place.is_some_and(|it| it.service == "pay");
         assert!(!is_callees, "{period:?}: {}", finding.headline);
+    }
+}
+
+/// Batches of 18 requests take 6 s. The newest seconds' answers are not in traces yet, and some request always fails.
+#[tokio::test(start_paused = true)]
+async fn long_requests_that_come_together_get_none_unless_they_hang() {
+    for (onsets, later_ms, expected) in [(&[480][..], 5, 0), (&[200, 480], 5, 0), (&[200, 480], 900_000, 1)] {
+        let mut traces = play(0..80, |tick| {
+            let audit = |own_ms, count| vec![hop("audit", "GET /slots", own_ms); count];
+            let batch = audit(6_000, if onsets.contains(&tick) { 18 } else { 0 });
+            let web = hop("web", "GET /", 5).failing_if(tick % 100 == 0);
+            [batch, audit(if tick >= 480 { later_ms } else { 5 }, 2), vec![web]].concat()
+        });
+        traces.sort_by_key(|it| it.root().last_ns());
+        let (store, stage) = (Arc::new(MemoryTraces::new([])), Stage::begin());
+        let (mut watch, mut unended, mut declared) = (Watch::new(store.clone(), stage.clone()), &traces[..], 0);
+        for second in (1..80).step_by(2) {
+            sleep(Duration::from_secs(if second == 1 { 1 } else { 2 })).await;
+            let sealed = unended.partition_point(|it| it.root().last_ns() <= START_NS + (second - 6) * SECOND_NS);
+            store.add(unended.split_off(..sealed).unwrap());
+            stage.hold(unended);
+            declared |= watch.look_around(Past::of(&Alerting::default())).await.unwrap().len();
+            let finding = watch.overview(Default::default()).await.unwrap().finding;
+            let is_repeat = onsets.len() > 1 && expected == 0 && second > 40;
+            assert!(!is_repeat || !finding.headline.contains("hold"), "second {second}: {}", finding.headline);
+        }
+        assert_eq!(declared, expected, "{onsets:?}, {later_ms} ms");
     }
 }
