@@ -142,6 +142,12 @@ impl Series {
         (loss - self.unheard(contrast, timeline) >= HALF * self.held()).then_some(contrast)
     }
 
+    /// Whether it gives about as many answers as in the calm steps. The newest step may lack most of its traces.
+    pub fn answers_again(&self, calm: Steps, timeline: &Timeline) -> bool {
+        let answers = self.per(Figures::well, &timeline.seconds);
+        timeline.recent().iter().rev().take(2).any(|step| answers.at(step).rate() >= HALF * answers.over(calm).rate())
+    }
+
     /// The most spans that may be missing only because they are not in a trace yet.
     pub fn unheard(&self, contrast: Contrast, timeline: &Timeline) -> f64 {
         by_chance(self.unheard_seconds * self.per(|it| it.spans, &timeline.seconds).over(contrast.calm).rate())
@@ -162,6 +168,16 @@ impl Series {
 }
 
 impl Evidence {
+    /// Whether anybody may wait for a service's overdue requests. Where all its callers are seen and have given up, those are
+    /// left over from broken connections.
+    pub(crate) fn may_be_awaited(&self, service: Name) -> bool {
+        let mut calls = self.edges_to(Party::Service(service)).peekable();
+        calls.peek().is_none()
+            || calls.any(|edge| edge.flow.held() > 0.0)
+            || self.has_entries(service)
+            || self.consumers().any(|it| it.0 == service)
+    }
+
     /// Whether a party's trouble rests on spans whose agents cannot vouch for their ends, as after lost packets.
     pub(crate) fn is_unproven(&self, party: Party, steps: Steps) -> bool {
         let flows = self.served_by(party).into_iter().chain(self.edges_to(party).map(|edge| &edge.flow));

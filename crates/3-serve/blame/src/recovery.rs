@@ -286,7 +286,8 @@ impl Evidence {
     /// The overdue requests to a party that do not wait for its callees.
     fn held_up_by(&self, party: Party, method: Option<Name>) -> f64 {
         let held = |flow: &Flow| flow.work().filter_map(|it| it.held_up(&self.timeline)).sum::<f64>();
-        let asked = self.served_by(party).map_or(0.0, held).max(self.edges_to(party).map(|it| held(&it.flow)).sum());
+        let served = self.served_by(party).filter(|_| party.service().is_some_and(|it| self.may_be_awaited(it)));
+        let asked = served.map_or(0.0, held).max(self.edges_to(party).map(|it| held(&it.flow)).sum());
         let own = (asked - self.edges_of(party).iter().map(|it| held(&it.flow)).sum::<f64>()).max(0.0);
         let of_method = self.series_of(party, Ill::Failed).filter(|it| Some(it.method) == method);
         method.map_or(own, |_| own.min(of_method.filter_map(|it| it.held_up(&self.timeline)).sum()))

@@ -45,6 +45,7 @@ impl Case<'_> {
         let open = Vec::from_iter(flow.work().filter_map(|series| {
             let unended = series.unended(timeline.period, timeline);
             let lack = series.lacks_answers(timeline).filter(|it| !series.has_had_such_a_burst(it.calm, timeline));
+            let lack = lack.filter(|it| !series.answers_again(it.calm, timeline) || self.fleet.may_be_awaited(service));
             let held = lack.map(|contrast| (series.held() + unended, contrast));
             let never_ended = || Some((unended, series.troubles(&[Trouble::NoEnd]).spell(timeline, DOUBLED)?));
             held.or_else(|| (unended > 0.0).then(never_ended)?).map(|(open, contrast)| (series.method, open, contrast))

@@ -565,3 +565,15 @@ async fn long_requests_that_come_together_get_none_unless_they_hang() {
         assert_eq!(declared, expected, "{onsets:?}, {later_ms} ms");
     }
 }
+
+/// A firewall drops the callee's packets, so its requests stay open after their callers have given up.
+#[tokio::test(start_paused = true)]
+async fn it_ends_though_requests_that_nobody_waits_for_stay_open() {
+    let traces = play(0..130, |tick| match (400..700).contains(&tick) {
+        true => [hop("web", "GET /", 1).calling([hop("cache", "GET", 500).timed_out()]).failing_if(true)],
+        false => [hop("web", "GET /", 1).calling([hop("cache", "GET", 1)])],
+    });
+    let unended = play(0..130, |tick| (400..412).contains(&tick).then(|| hop("cache", "GET", 900_000)));
+    let incidents = watched_beside(&traces, &unended, false).await.incidents;
+    assert_eq!(Vec::from_iter(incidents.iter().map(|it| it.end.map(|end| second_of(end.until_ms)))), [Some(70)]);
+}
