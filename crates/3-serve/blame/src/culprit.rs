@@ -53,6 +53,8 @@ pub enum Doubt {
     UnseenUpstream,
     /// This callee of it has changed too, though not enough to explain it.
     Callee(Party, Fault),
+    /// It makes fewer calls to this callee, though some go on.
+    FewerCalls(Party),
     /// The other end of the troubled calls may be at fault instead.
     OtherEnd(Party),
     /// It has turned to this port, where nothing ever answered. Its callee may have yet to listen there.
@@ -102,6 +104,7 @@ impl Doubt {
         match self {
             Doubt::Unread(party)
             | Doubt::Callee(party, _)
+            | Doubt::FewerCalls(party)
             | Doubt::OtherEnd(party)
             | Doubt::NewPort(party)
             | Doubt::Beside(party)
@@ -149,7 +152,7 @@ impl Culprit {
         use Doubt::*;
         self.doubts().all(|doubt| {
             matches!(doubt, Unread(_) | Indirect | Unreported | Unobserved | Proxied(_) | UnseenUpstream)
-                || matches!(doubt, Callee(_, Fault::Gone) | OtherEnd(_) | NewPort(_) | Beside(_))
+                || matches!(doubt, Callee(_, Fault::Gone) | FewerCalls(_) | OtherEnd(_) | NewPort(_) | Beside(_))
         })
     }
 

@@ -33,6 +33,7 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::UnseenUpstream => "it may pass those requests on in a way that no agent saw".into(),
         Doubt::Callee(callee, Fault::Gone) => format!("its calls to {callee} have stopped"),
         Doubt::Callee(callee, how) => format!("{callee}, which it calls, {} too", fault(how).1),
+        Doubt::FewerCalls(callee) => format!("it makes fewer calls to {callee}, as it would behind a circuit breaker"),
         Doubt::OtherEnd(other) => format!("{other}, at the other end of those calls, may be at fault"),
         Doubt::NewPort(address) => format!("it may be right to call the new port {address}, where nothing listens"),
         Doubt::Users => "its users, or their links, may be at fault".into(),

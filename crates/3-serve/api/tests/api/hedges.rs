@@ -203,3 +203,16 @@ async fn a_wrong_port_in_a_callers_settings_names_the_caller() {
     let callee = |broken| if broken { cart(0).refused().on_port(81) } else { cart(5) };
     assert_eq!(verdict(|broken, _| [web([callee(broken)]).failing_if(broken)]).await, "web errors?");
 }
+
+/// An early failed call keeps the callee from being cleared.
+#[tokio::test]
+async fn calls_are_said_to_have_stopped_only_if_they_have() {
+    for (failing, expected) in [(3, "fewer calls to cart"), (10, "calls to cart have stopped")] {
+        let traces = incident(|broken, tick| {
+            let fails = broken && tick % 10 < failing;
+            [web((!fails).then(|| cart(5).failing_if(tick == 9_000))).failing_if(fails)]
+        });
+        let headline = finding_in(&traces, Cluster::default()).await.headline;
+        assert!(headline.contains(expected), "{headline}");
+    }
+}

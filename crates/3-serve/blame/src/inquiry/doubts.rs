@@ -84,7 +84,8 @@ impl<'a> Inquiry<'a> {
         } else if let Some(fault) =
             self.may_be_cut_off(edge, complaint).or_else(|| self.may_have_failed_them(edge, complaint))
         {
-            culprit.doubt(Doubt::Callee(callee, fault));
+            let go_on = fault == Fault::Gone && !self.has_ceased_altogether(edge);
+            culprit.doubt(if go_on { Doubt::FewerCalls(callee) } else { Doubt::Callee(callee, fault) });
         } else if is_uncalled() {
             culprit.doubt(Doubt::Callee(callee, Fault::Gone));
         }

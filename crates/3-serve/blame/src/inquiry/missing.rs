@@ -273,6 +273,11 @@ impl<'a> Inquiry<'a> {
         is_silent(&edge.flow) && self.evidence.served_by(edge.callee).is_none_or(|flow| is_silent(flow))
     }
 
+    /// Whether, by the end, the edge has no more calls for its caller's requests.
+    pub(super) fn has_ceased_altogether(&self, edge: &Edge) -> bool {
+        self.has_ceased(self.calls(edge), &self.load_of(edge.caller))
+    }
+
     fn has_ceased(&self, track: &Track, exposure: &[f64]) -> bool {
         let pace = self.by_the_end(track.per(|it| it.spans, exposure));
         pace.now.amount + HINT * pace.now.amount.sqrt() <= TENTH * pace.expected()
