@@ -230,6 +230,18 @@ impl Flow {
         self.series.binary_search_by_key(&method, |series| series.method).ok().map(|at| &self.series[at])
     }
 
+    /// One of its methods that came only with failures, as a greeting does after each timeout, with the other methods' spans in
+    /// the steps before. Those are what such calls have replaced.
+    pub fn with_what_it_replaced(&self, series: &Series) -> Option<Series> {
+        let failed = |it: &Figures| it.troubled(&FAILED).spans;
+        let first = series.steps().iter().position(|it| failed(it) > 0.0)?;
+        (series.total(failed) >= HALF * series.total(|it| it.spans)).then_some(())?;
+        let figures =
+            |(step, own): (usize, &Figures)| if step < first && own.spans == 0.0 { self.at(step) } else { own.clone() };
+        let track = Track(series.steps().iter().enumerate().map(figures).collect());
+        Some(Series { track, unjoined: series.unjoined.clone(), overdue: series.overdue.clone(), ..*series })
+    }
+
     /// Without health checks.
     pub fn work(&self) -> impl Iterator<Item = &Series> + Clone {
         self.series.iter().filter(|series| !is_probe(series.method))

@@ -1,5 +1,6 @@
 //! Evidence that is enough to take away the all-clear or a culprit's certainty, and evidence that is not.
 
+use reqpath_api::v1::Mood;
 use reqpath_failure::Walker;
 use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
 
@@ -215,4 +216,14 @@ async fn calls_are_said_to_have_stopped_only_if_they_have() {
         let headline = finding_in(&traces, Cluster::default()).await.headline;
         assert!(headline.contains(expected), "{headline}");
     }
+}
+
+/// After a timeout the client connects again, so all its waits are then for a greeting.
+#[tokio::test]
+async fn a_frozen_cache_that_requests_do_without_is_named_for_their_wait() {
+    let cache = |frozen| if frozen { hop("cache", "HELLO", 500).timed_out() } else { hop("cache", "GET", 1) };
+    let traces = incident(|frozen, _| [web([cache(frozen)])]);
+    let finding = finding_in(&traces, Cluster::default()).await;
+    assert_eq!((finding.mood, &*finding.place.unwrap().service), (Mood::Slow, "cache"), "{}", finding.headline);
+    assert!(!finding.detail.contains("no harm"), "{}", finding.detail);
 }

@@ -144,8 +144,11 @@ impl Case<'_> {
         };
         let unjoined = series.unjoined.steps();
         let awaited = |step: usize| (unjoined[step].own_ns / series.steps()[step].durations.ns.max(1.0)).min(1.0);
-        let beyond = (!unjoined.is_empty())
-            .then(|| self.measured(place(), &series.durations(), series, awaited, blame(Fault::Slow)));
+        let beyond = (!unjoined.is_empty()).then(|| {
+            let replacing = edge.flow.with_what_it_replaced(series);
+            let series = replacing.as_ref().unwrap_or(series);
+            self.measured(place(), &series.durations(), series, awaited, blame(Fault::Slow))
+        });
         beyond.into_iter().chain([self.measured(place(), &series.own_time(), series, |_| 1.0, blame(Fault::Network))])
     }
 

@@ -147,14 +147,17 @@ impl Case<'_> {
         Some(Harm::new(Symptom::FailedCalls, culprit, answers.change(contrast).loss(), Some(contrast)))
     }
 
-    /// A caller, and a callee that has begun to fail many of its calls in the period, with their share.
+    /// A caller, and a callee that has begun to fail many of its calls in the period, with their share. The caller's requests
+    /// must succeed, and be about as quick as they were.
     pub(crate) fn harmless(&self) -> Option<(Name, Party, f64)> {
         let timeline = &self.fleet.timeline;
         let failing = self.requests.edges.iter().filter_map(|edge| {
             let measure = edge.flow.troubles(&FAILED);
             let spell =
                 (measure.over(timeline.period).amount >= SEVERAL).then(|| measure.spell(timeline, DOUBLED))??;
-            (edge.flow.ratio(|it| it.troubled(&FAILED).passed, |it| it.spans).over(spell.hot).rate() >= 1.0 - MOST)
+            let passed = edge.flow.ratio(|it| it.troubled(&FAILED).passed, |it| it.spans).over(spell.hot).rate();
+            let is_slower = self.requests.served.get(&edge.caller).is_some_and(|it| it.delay(spell).factor() >= RISEN);
+            (passed >= 1.0 - MOST && !is_slower)
                 .then(|| (edge.caller, edge.callee, measure.over(timeline.period).rate()))
         });
         largest(failing, |it| it.2)
