@@ -19,6 +19,8 @@ use crate::text::{duration, percent};
 const EARLIER_MS: i64 = 10 * 60_000;
 /// A service has many callers, so a release of theirs must be closer.
 const CALLERS_EARLIER_MS: i64 = 60_000;
+/// A version that has served nothing for this long, while another has, was taken back.
+const SERVED_WITHIN_MS: i64 = 20_000;
 const STEPS: i64 = 100;
 /// A request is slow if it took this many times the usual 90th percentile.
 const SLOW_FACTOR: f64 = 1.5;
@@ -160,6 +162,26 @@ async fn instances(sources: &Sources, query: RollupQuery, unread: &Unread) -> Re
     Ok(sources.traces.rollup(&query).await?.noting(unread))
 }
 
+/// The last of these that had not been taken back by the onset.
+async fn last_in_service(
+    sources: &Sources,
+    releases: Vec<Release>,
+    onset: Period,
+    unread: &Unread,
+) -> Result<Option<Release>, Problem> {
+    let lately = Period { since_ms: (onset.since_ms - SERVED_WITHIN_MS).max(0), ..onset };
+    for release in releases.into_iter().rev() {
+        let query =
+            RollupQuery { about: About::Versions, service: Some(release.service.clone()), ..whole(lately, false) };
+        let versions = sources.traces.rollup(&query).await?.noting(unread).versions;
+        // A service that serves nothing may be down with its release.
+        if versions.is_empty() || versions.iter().any(|it| it.version.as_str() == release.version) {
+            return Ok(Some(release));
+        }
+    }
+    Ok(None)
+}
+
 /// A new version may ask more of its callee.
 async fn callers_release(
     sources: &Sources,
@@ -169,8 +191,9 @@ async fn callers_release(
     scope: &Scope,
 ) -> Result<Option<String>, Problem> {
     let period = Period { since_ms: onset.since_ms - CALLERS_EARLIER_MS, ..onset };
-    let mut releases = sources.releases_through(None, &scope.labels, period, &scope.unread).await?.releases.into_iter();
-    Ok(releases.rfind(|it| evidence_loader.fleet.calls(&it.service, Party::Service(callee))).as_ref().map(
+    let mut releases = sources.releases_through(None, &scope.labels, period, &scope.unread).await?.releases;
+    releases.retain(|it| evidence_loader.fleet.calls(&it.service, Party::Service(callee)));
+    Ok(last_in_service(sources, releases, onset, &scope.unread).await?.as_ref().map(
         |release @ Release { service, version, previous, .. }| {
             let verb = release.verb();
             format!("It began soon after its caller {service} {verb} in version {version}, which followed {previous}.")
@@ -240,7 +263,9 @@ impl Finding {
         let fits = |release: &Release| {
             split.as_ref().is_none_or(|it| it.labels.get(Labels::VERSION) == Some(&&*release.version))
         };
-        self.release = changes.releases.into_iter().rfind(|release| is_just_before(release) && fits(release));
+        let releases =
+            changes.releases.into_iter().filter(|release| is_just_before(release) && fits(release)).collect();
+        self.release = last_in_service(sources, releases, onset, unread).await?;
         if let Some(Split { labels, .. }) = &mut split {
             let telling = if self.release.is_some() { &NARROW_KEYS[..1] } else { &NARROW_KEYS };
             if telling.iter().any(|key| labels.contains_key(key)) {

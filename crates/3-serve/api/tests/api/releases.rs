@@ -1,7 +1,8 @@
 use reqpath_records::{Instance, Labels, MILLISECOND_NS, SECOND_NS, Trace};
 use serde_json::json;
 
-use crate::support::{Cluster, Request, START_NS, Server, lot};
+use crate::blame::finding_in;
+use crate::support::{Cluster, Request, START_NS, Server, lot, traffic};
 
 /// Each version has an instance of its own.
 fn request(at_ms: i64, callee: &'static str, namespace: &str, version: &str) -> Trace {
@@ -194,4 +195,18 @@ async fn quick_tries_whose_instances_get_their_old_names_are_all_listed() {
     let traces = (-2_000..0).map(|at| request(at * 1000, "cart", "prod", if is_new(at) { "2" } else { "1" }));
     let traces = traces.zip(-2_000..).map(|(trace, at)| aged(trace, is_new(at) != is_new(at - 1)));
     assert_eq!(listed(traces.collect(), "").await.len(), 8, "they pass for turns");
+}
+
+#[tokio::test]
+async fn a_canary_that_was_taken_back_before_the_trouble_is_not_pointed_at() {
+    for (canary_until_s, is_named) in [(900, false), (1_000, true)] {
+        let traces = traffic(700..1_000, |number, usual| Request { fails: number >= 9_600, ..usual });
+        let traces = (7_000_i64..).zip(traces).map(|(number, mut trace)| {
+            let version = if number % 2 == 0 && (8_700..10 * canary_until_s).contains(&number) { "2" } else { "1" };
+            trace.spans[2].span.facts.labels = Labels::new([("version", version)]);
+            aged(on_instance(version, trace), number == 8_700)
+        });
+        let finding = finding_in(&Vec::from_iter(traces), Cluster::default()).await;
+        assert_eq!(finding.release.is_some(), is_named, "{}", finding.detail);
+    }
 }
