@@ -60,7 +60,7 @@ impl Watch {
             overview_of(&self.sources, query, Asker::Watch { usual_until_ms }).await?;
         // What follows an incident must see all that is left of it.
         let suspects = if charge.service.is_empty() {
-            without_mishaps(&self.sources, &overview, suspects).await?
+            without_mishaps(&self.sources, &overview, &evidence_loader.fleet, suspects).await?
         } else {
             suspects
         };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reqpath_records::{Kind, Name, Trouble};
 use reqpath_store::figures::{Accusation, Site};
 
-use crate::change::{Contrast, Measure, Sample, largest};
+use crate::change::{Change, Contrast, Measure, Sample, largest};
 use crate::evidence::add_to;
 use crate::flow::Track;
 use crate::inquiry::Inquiry;
@@ -50,6 +50,14 @@ impl Evidence {
             let mut changes = self.entries_reaching(culprit.party).into_iter().map(|it| it.1.failures().change(spell));
             changes.any(|it| it.now.are_enough_failures() && it.rose(FAR, CERTAIN))
         })
+    }
+
+    /// Whether it is of failures, and every entry that reaches its culprit fails about as large a share as it did.
+    pub fn are_failures_as_ever(&self, Harm { symptom, culprit, spell, .. }: &Harm) -> bool {
+        let contrast = spell.unwrap_or_else(|| self.timeline.against_the_past());
+        let is_as_ever = |it: Change| it.usual.exposure > 0.0 && !it.rose(NUDGED, LIKELY);
+        *symptom == Symptom::Failures
+            && self.entries_reaching(culprit.party).into_iter().all(|it| is_as_ever(it.1.failures().change(contrast)))
     }
 
     /// The failed requests whose traces name this party.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use reqpath_alerting::{Past, Watch};
 use reqpath_api::v1::Mood;
 use reqpath_catalog::{Alerting, AlertingCommand, EndReason};
-use reqpath_records::{MILLISECOND_NS, SECOND_NS, Trace};
+use reqpath_records::{MILLISECOND_NS, Reason, SECOND_NS, Trace};
 use reqpath_store::MemoryTraces;
 use tokio::time::sleep;
 
@@ -576,4 +576,20 @@ async fn it_ends_though_requests_that_nobody_waits_for_stay_open() {
     let unended = play(0..130, |tick| (400..412).contains(&tick).then(|| hop("cache", "GET", 900_000)));
     let incidents = watched_beside(&traces, &unended, false).await.incidents;
     assert_eq!(Vec::from_iter(incidents.iter().map(|it| it.end.map(|end| second_of(end.until_ms)))), [Some(70)]);
+}
+
+/// From 50 s on, only the records of `hints` are left. It has always failed a fifth of its calls.
+#[tokio::test(start_paused = true)]
+async fn a_dead_agent_pages_only_if_more_of_its_hosts_calls_fail_than_did() {
+    for (later_fifths, expected) in [(1, 0), (5, 1)] {
+        let mut traces = play(0..330, |tick| {
+            let hints =
+                hop("hints", "GET /hints", 2).failing_if(tick % 5 < if tick >= 2_800 { later_fifths } else { 1 });
+            [if tick < 500 { hop("orders", "POST /orders", 5).calling([hints]) } else { hints }]
+        });
+        let reason = Reason { code: "peer_unproven".into(), subject: Some("orders".into()) };
+        traces[500..].iter_mut().for_each(|it| it.reasons = vec![reason]);
+        let incidents = watched(&traces, false).await.incidents;
+        assert_eq!(Vec::from_iter(incidents.iter().map(|it| second_of(it.id) > 280)), vec![true; expected]);
+    }
 }
