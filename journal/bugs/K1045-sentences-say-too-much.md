@@ -94,4 +94,8 @@ no request failed, but after 58 s a critical alert said: hints may be where 100%
 
 **Cause.** A recovery takes 30 to 50 s to prove, and the demo's calm lasts 40.
 
-**Scene.** `incidents/demo_merges_its_faults`.
+**Scene.** `incidents/demo_merges_its_faults`. One run ended:
+
+```
+the demos' incidents last [[-4, 20, 30, 20], [-6, 20, 30, 20], [-8, 79, 20]] s
+```

@@ -8,7 +8,11 @@
 
 **Cause.** The guard counts the events that the agent has read, and each loss of events resets that count (`capture/src/live/runtimes.rs`, `observed/mod.rs`).
 
-**Scene.** `agent/a_starved_agent_never_lets_a_go_service_go`.
+**Scene.** `agent/a_starved_agent_never_lets_a_go_service_go`. One run ended:
+
+```
+a request takes 1.4 and 1.6 ms of CPU with no agent, and 6.1 ms from 15 to 45 s after the agent has met it
+```
 
 ## K1050
 

@@ -231,6 +231,16 @@ class Rig:
                 return traces
         raise Unjudged("the export did not end")
 
+    def replay(self, path, nodes=None):
+        return self.spawn(
+            "load.log",
+            REQPATH,
+            "replay",
+            path,
+            "--to",
+            ",".join(f"http://127.0.0.1:{21000 + n}" for n in nodes or self.data_nodes),
+        )
+
     def set_tap(self, **rules):
         """`hold` lists the hosts whose shipments get no further, or is True for all.
 
