@@ -16,7 +16,11 @@
 
 **Cause.** Four lanes read one segment at a time, for at most 4 s. Samples are sized by bytes and CPU time, and not by the time that reads take (`query/src/worker.rs`, `lane.rs`).
 
-**Scene.** `s3/questions_run_out_of_time_in_s3`.
+**Scene.** `s3/questions_run_out_of_time_in_s3`. One run ended:
+
+```
+with the store 35 ms away, 2 of 11 questions find stored traces out of reach
+```
 
 ## K1222
 

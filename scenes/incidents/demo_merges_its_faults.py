@@ -18,9 +18,9 @@ class Demo(Server):
     def lengths_s(self):
         incidents = self.need("/api/v1/incidents")["incidents"]
         assert incidents, "the demo has no incident"
-        now_ms = time.time() * 1000
+        now_ms = time.time_ns() // 10**6
         # One that goes on may have ended up to 50 s ago.
-        return [round(((it["until_ms"] or now_ms - 50_000) - it["since_ms"]) / 1000) for it in incidents]
+        return [max(0, (it["until_ms"] or now_ms - 50_000) - it["since_ms"]) // 1000 for it in incidents]
 
 
 def scene():

@@ -1,54 +1,6 @@
-# K1045, K1046, K1047, K1048, K1049, N12, U24, K1040: a verdict says more than was measured
+# K1049, N12, U24, K1040: an all-clear or a culprit is stated on too little evidence
 
 **Found by** an independent tester (a model). The project already knew of N12, U24. No fix has been tried yet, beyond what 0.3.0 has. Causes are from reading, and none is confirmed by a fix.
-
-## K1045
-
-**How it shows.** A verdict says that a service's calls to a callee "have stopped", while most go on.
-
-**Cause.** `blame/src/inquiry/breakers.rs` gives `Fault::Gone` for any fall, which is worded as a stop.
-
-**Scene.** `verdicts/calls_that_go_on_are_said_to_have_stopped`. One run ended:
-
-```
-7 of 8 verdicts say that calls which go on have stopped
-```
-
-## K1046
-
-**How it shows.** A frozen cache is said to do "no harm to requests", while they take a hundred times as long.
-
-**Cause.** A guess: the client reconnects after a timeout, so the wait moves to other methods, and `Flow::delay` counts no shift between methods.
-
-**Scene.** `verdicts/frozen_cache_is_said_to_harm_no_request`. One run ended:
-
-```
-1 verdict denies the harm
-```
-
-## K1047
-
-**How it shows.** A fault is said to have begun soon after a release that had been rolled back a minute before.
-
-**Cause.** `api/src/v1/confinement.rs` checks only the release's time.
-
-**Scene.** `verdicts/rolled_back_release_is_blamed`. One run ended:
-
-```
-1 incident points at a version that had been gone for a minute
-```
-
-## K1048
-
-**How it shows.** When a middle service's agent dies, a callee's usual and harmless errors page its team, though no request fails.
-
-**Cause.** After 30 s, calls from the silent host count as users' requests (`store/src/rollup/count.rs`). The incident is declared though the verdict finds nothing changed.
-
-**Scene.** `incidents/dead_agent_pages_for_healthy_requests`. One run ended:
-
-```
-no request failed, but after 58 s a critical alert said: hints may be where 100% of 108 failures began, but it fails no more of its calls than it did before
-```
 
 ## K1049
 
