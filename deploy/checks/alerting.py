@@ -11,6 +11,7 @@ import urllib.parse
 import urllib.request
 from collections import Counter
 from contextlib import ExitStack
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -112,12 +113,19 @@ def check_metrics() -> None:
     subprocess.run(["promtool", "check", "metrics"], input=plain, check=True)
 
 
+def has_heard_the_end(path: str) -> bool:
+    return any(notice["status"] == "resolved" for notice in received[path])
+
+
 def check_notices() -> None:
-    eventually("both receivers know of the end", lambda: min(len(received[it]) for it in ("/paged", "/hook")) >= 2)
+    for path in ("/paged", "/hook"):
+        eventually(f"{path} knows of the end", partial(has_heard_the_end, path))
     (incident,) = json.loads(ask("incidents", "--json"))["incidents"]
     print(ask("incidents"))
-    for path in ("/paged", "/hook"):
-        assert [notice["status"] for notice in received[path]] == ["firing", "resolved"], received[path]
+    assert [notice["status"] for notice in received["/paged"]] == ["firing", "resolved"], received["/paged"]
+    hooked = [(notice["status"], notice["incident"]["severity"]) for notice in received["/hook"]]
+    once = [("firing", "critical"), ("resolved", "critical")]
+    assert hooked in (once, [("firing", "warning"), *once]), received["/hook"]
     (alert,) = received["/paged"][0]["alerts"]
     assert alert["labels"]["service"] == received["/hook"][0]["incident"]["service"] == incident["service"] == "ledger"
     eventually("a warning, if there was one, has ended", lambda: len(received["/warned"]) != 1)
