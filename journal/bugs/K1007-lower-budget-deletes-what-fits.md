@@ -19,3 +19,4 @@ Parcels also use what segments leave free. Held to a tenth, they were deleted be
 
 **Tests.** In the catalog, `parcels_use_what_segments_leave_and_never_take_over_a_tenth_from_them`, `parcels_count_with_all_their_copies_though_there_is_no_segment` and `neither_kind_gives_way_to_what_is_too_old_of_the_other`.
 In the store, `no_failed_trace_goes_to_make_room_for_what_is_too_old_anyway`.
+The seeds from 900,000,000 have SDKs. With the old limits planted again, all four of the first 24 that lower the budget failed, two of them by captured traces too.

@@ -15,4 +15,4 @@
 
 **Cost.** Nine bytes an entry before compression, and a second version of the format. What was merged before level 6 has no times, and still goes with its newest span.
 
-**Tests.** `entries_keep_their_times_through_merges_and_expire_by_them` and `a_trimmed_parcel_keeps_its_place_and_its_spans_are_counted_once`.
+**Tests.** `a_shortened_retention_takes_the_old_spans_out_of_a_merged_parcel`, `entries_keep_their_times_through_merges_and_expire_by_them` and `a_trimmed_parcel_keeps_its_place_and_its_spans_are_counted_once`.

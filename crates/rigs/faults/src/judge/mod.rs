@@ -9,6 +9,8 @@ mod finality;
 mod ledger;
 mod recovery;
 mod retention;
+#[cfg(feature = "simulation")]
+pub(crate) mod sdks;
 mod times;
 mod trees;
 

@@ -10,7 +10,7 @@ use super::Promise::Durable;
 use crate::history::Record;
 
 /// Retention runs on cluster time, which may be this far from the checker's.
-const CLOCK_SLACK_NS: i64 = SECOND_NS / 2;
+pub(super) const CLOCK_SLACK_NS: i64 = SECOND_NS / 2;
 
 /// What the cluster was told to keep.
 #[derive(Clone, Copy, Debug)]

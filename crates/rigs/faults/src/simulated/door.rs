@@ -54,7 +54,7 @@ impl Server {
         timeout(4 * READ_LIMIT, exchange).await?
     }
 
-    async fn ask<T: Send + 'static, E: ToString, F: Future<Output = Result<T, E>> + Send>(
+    pub(super) async fn ask<T: Send + 'static, E: ToString, F: Future<Output = Result<T, E>> + Send>(
         &self,
         question: impl FnOnce(Arc<Node>) -> F + Send + 'static,
     ) -> Result<T> {

@@ -14,6 +14,7 @@ mod pager;
 mod pinned;
 mod recoveries;
 mod scenario;
+mod sdks;
 mod seeds;
 mod sites;
 mod strains;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use reqpath_platform::simulation::{World, run};
 use reqpath_sim::{Mesh, Options};
 use tokio::sync::Notify;
@@ -36,6 +38,7 @@ pub use faults::{Aim, Fault, InjectedFault};
 pub use fleet::{Fleet, Mishap};
 pub use pager::Pager;
 pub use scenario::{Limits, Scenario};
+pub use sdks::Sdks;
 pub use seeds::{Failure, run_seeds};
 pub use traffic::{Traffic, Volume, measure_traffic};
 pub use uplink::Uplink;
@@ -53,6 +56,7 @@ pub struct Rig {
     pub cluster: Arc<Cluster>,
     pub fleet: Fleet,
     pub history: History,
+    sdks: Mutex<judge::sdks::Record>,
     reads_begin_again: Notify,
 }
 
@@ -95,24 +99,26 @@ impl Scenario {
         let clock = world.clone();
         let history = History::new(Arc::new(move || clock.now_ns()), &mesh);
         let (fleet, agents) = Fleet::new(&cluster, &history, &mesh, self);
-        let rig = Rig { world, cluster, fleet, history, reads_begin_again: Notify::new() };
+        let rig = Rig { world, cluster, fleet, history, sdks: Mutex::default(), reads_begin_again: Notify::new() };
 
         let disturb = async {
             let injected_faults =
                 try_join_all(self.injected_faults.iter().map(|injected_fault| rig.injected_fault(injected_fault)));
-            futures::try_join!(injected_faults, script(&rig), rig.fleet.feed(mesh).map(Ok))?;
-            rig.settle().await
+            futures::try_join!(injected_faults, script(&rig), rig.fleet.feed(mesh).map(Ok), rig.run_sdks(self))?;
+            rig.settle().await?;
+            rig.audit_sdks().await
         };
         let recovery = tokio::select! {
             biased;
             recovery = disturb => recovery,
-            _ = futures::future::join(rig.watch(self.seed), agents) => unreachable!("watchers never stop"),
+            _ = futures::future::join3(rig.watch(self.seed), agents, rig.watch_sdks(self)) => unreachable!("watchers never stop"),
         };
         let has_true_time = rig.cluster.servers.iter().all(|server| !server.dials.lock().has_jumped);
-        let verdict = match self.is_judged_exactly {
+        let mut verdict = match self.is_judged_exactly {
             true => judge_exactly(&rig.history, self.kept(), has_true_time),
             false => judge(&rig.history, self.kept()),
         };
+        rig.sdks.lock().check(self.kept(), &mut verdict.breaches);
         recovery.map_err(|stuck| anyhow!("{stuck:#}; {verdict}"))?;
         Ok((verdict, rig.history))
     }

@@ -243,6 +243,7 @@ impl Rig {
     }
 
     pub(super) fn go_on_after_loss(&self, kept_until_ns: i64, written_off: Option<WrittenOff>) {
+        self.sdks.lock().accept_loss(kept_until_ns, written_off.is_some());
         self.history.accept_loss(kept_until_ns, written_off);
         self.reads_begin_again.notify_one();
     }

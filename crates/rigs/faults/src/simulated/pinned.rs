@@ -7,7 +7,7 @@ use reqpath_sim::Window;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-use super::{InjectedFault, Scenario};
+use super::{InjectedFault, Scenario, Sdks};
 
 /// All that a seed can draw. The file holds only what differs from [`Scenario::calm`].
 #[derive(Serialize, Deserialize)]
@@ -29,6 +29,7 @@ struct Settings {
     agents_far_behind: bool,
     many_long_requests: bool,
     long_detached_calls: bool,
+    sdks: Option<Sdks>,
     #[serde(rename = "strikes")]
     injected_faults: Vec<InjectedFault>,
 }
@@ -52,6 +53,7 @@ impl Settings {
             agents_far_behind: mesh.contains("late_s = 30"),
             many_long_requests: !mesh.contains("users_per_s = 0.1"),
             long_detached_calls: mesh.contains("wait_ms = [4000"),
+            sdks: scenario.sdks,
             injected_faults: scenario.injected_faults.clone(),
         }
     }
@@ -60,6 +62,7 @@ impl Settings {
         let Settings { nodes, zones, name_clash, retention, spool_bytes_max, injected_faults, .. } = self;
         let mut scenario =
             Scenario { nodes, zones, name_clash, retention, spool_bytes_max, injected_faults, ..Scenario::calm(seed) };
+        scenario.sdks = self.sdks;
         scenario.options.seed = self.traffic_seed;
         scenario.options.seconds = self.seconds;
         scenario.options.load = self.load;

@@ -12,7 +12,7 @@ use strum::VariantArray;
 
 use super::Fault::*;
 use super::faults::Sort::{self, *};
-use super::{Aim, Fault, InjectedFault, SECOND};
+use super::{Aim, Fault, InjectedFault, SECOND, Sdks};
 use crate::Kept;
 
 /// What each node can take in a second, in bytes and in units of work. [`Capacity`](reqpath_platform::simulation::Capacity) has the model.
@@ -38,6 +38,8 @@ pub struct Scenario {
     /// So many machines' agents run under one name.
     pub name_clash: usize,
     pub injected_faults: Vec<InjectedFault>,
+    /// They export spans over OTLP beside the traffic.
+    pub sdks: Option<Sdks>,
     /// The leader judges incidents and sends notices.
     pub oversees: bool,
     /// Causes, dates, periods of loss and warnings are judged too.
@@ -59,6 +61,8 @@ impl Scenario {
     pub const RECOVERIES_FROM: u64 = 90_000_000;
     /// Seeds from here on have two sites and a witness, cut a link between them, and lose a site.
     pub const SITES_FROM: u64 = 200_000_000;
+    /// Seeds from here on add SDKs to what another family draws, and some tighten retention meanwhile.
+    pub const SDKS_FROM: u64 = 900_000_000;
 
     /// Three nodes, default settings and no fault.
     pub fn calm(seed: u64) -> Self {
@@ -76,6 +80,7 @@ impl Scenario {
             spool_bytes_max: 256 << 20,
             name_clash: 0,
             injected_faults: Vec::new(),
+            sdks: None,
             oversees: false,
             is_judged_exactly: false,
         }
@@ -85,6 +90,9 @@ impl Scenario {
     /// at a follower, both mid-commit and not. Up to four more overlap with it.
     pub fn drawn(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
+        if seed >= Self::SDKS_FROM {
+            return Scenario::draw_sdks(seed, random);
+        }
         if seed >= Self::SITES_FROM {
             return Scenario::draw_sites(seed, random);
         }
@@ -183,6 +191,23 @@ impl Scenario {
         scenario.options.prompt_agents = random.random();
         scenario.options.seconds = Some((at + injected_fault.lasting + 16 * SECOND).as_secs() as f64);
         scenario
+    }
+
+    fn draw_sdks(seed: u64, random: &mut SmallRng) -> Self {
+        let (number, families) =
+            (seed - Self::SDKS_FROM, [0, 0, 0, Self::OPERATOR_SCENARIOS_FROM, Self::RECOVERIES_FROM, Self::SITES_FROM]);
+        let mut scenario = Scenario {
+            seed,
+            ..Scenario::drawn(families[number as usize % 6] + random.random_range(0..Self::TROUBLED_FROM))
+        };
+        let tightened = match number % 6 {
+            // The traces fit in this, and the SDKs' spans do not.
+            1 => Some(Retention { disk_budget: "1500 kB".parse().ok(), ..Retention::default() }),
+            2 => Some(Retention { all: 12 * SECOND, failed: 30 * SECOND, disk_budget: None }),
+            _ => None,
+        };
+        scenario.sdks = Some(Sdks { tightened_at_s: tightened.is_some().then(|| random.random_range(20..38)) });
+        Scenario { retention: tightened.unwrap_or(scenario.retention), ..scenario }
     }
 
     fn draw_strain(seed: u64, random: &mut SmallRng) -> Self {
@@ -365,6 +390,7 @@ fn draw_injected_fault(fault: Fault, near: Duration, random: &mut SmallRng) -> I
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "seed {}, {} nodes", self.seed, self.nodes)?;
+        self.sdks.iter().try_for_each(|sdks| write!(f, ", {sdks:?}"))?;
         for InjectedFault { fault, aim, at, mid_commit, lasting } in &self.injected_faults {
             let moment = if *mid_commit { " mid-commit" } else { "" };
             write!(f, ", {fault:?} {aim:?}{moment} at {at:.1?} for {lasting:.1?}")?;

@@ -22,6 +22,7 @@ mod ratings;
 mod recovery;
 mod regressions;
 mod replay;
+mod sdks;
 mod sites;
 mod snapshots;
 mod traps;
