@@ -15,7 +15,7 @@ Parcels also use what segments leave free. Held to a tenth, they were deleted be
 | Expire parcels first, and plan segments only then | A leader that lags or changes brings the race back |
 | Give segments nine tenths, always | A cluster with no SDKs would lose a tenth of its traces at the upgrade |
 
-**Cost.** A cluster with many SDKs' spans fills more of its budget than before.
+**Cost.** A cluster with many SDKs' spans fills more of its budget than before. While a member still runs 0.3.0, parcels keep to their tenth, as that node would delete traces for the rest.
 
 **Tests.** In the catalog, `parcels_use_what_segments_leave_and_never_take_over_a_tenth_from_them`, `parcels_count_with_all_their_copies_though_there_is_no_segment` and `neither_kind_gives_way_to_what_is_too_old_of_the_other`.
 In the store, `no_failed_trace_goes_to_make_room_for_what_is_too_old_anyway`.

@@ -24,6 +24,8 @@ pub struct Allowance {
     pub all_ns: i64,
     pub failed_ns: i64,
     bytes: u64,
+    /// A member runs a release that deletes segments to make room for parcels, so those keep to their tenth.
+    has_old_member: bool,
 }
 
 impl Allowance {
@@ -45,7 +47,7 @@ impl Allowance {
     pub fn expired_parcels(&self, state: &State) -> Vec<BlobId> {
         let segment_bytes = state.segments.staying_bytes(self.now_ns, self.all_ns, self.failed_ns);
         let bytes_max = self.bytes.saturating_sub(segment_bytes).clamp(self.parcel_bytes_min(), PARCEL_BYTES_MAX);
-        let mut bytes = 0;
+        let (bytes_max, mut bytes) = (if self.has_old_member { self.parcel_bytes_min() } else { bytes_max }, 0);
         let crowded_out = self.staying(state).rev().skip_while(|parcel| {
             bytes += parcel.bytes;
             bytes <= bytes_max
@@ -68,6 +70,7 @@ impl State {
             all_ns: nanoseconds(kept.all),
             failed_ns: nanoseconds(kept.failed),
             bytes: self.budget_of_one_copy(members),
+            has_old_member: members.iter().filter_map(|it| self.settings.profile(it.id)).any(|it| it.level < 6),
         }
     }
 

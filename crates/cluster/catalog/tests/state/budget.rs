@@ -274,3 +274,13 @@ fn a_restore_knows_what_its_budget_would_delete_of_both_kinds() {
         assert_eq!(rig.state.restored_bytes_over_budget(&members(&[1, 2, 3])), over);
     }
 }
+
+#[test]
+fn parcels_keep_to_their_tenth_beside_a_node_that_would_delete_segments_for_them() {
+    let mut rig = with_disks(&[60_000; 3]);
+    rig.store(&[500], &[10; 20]);
+    let old = Profile { level: 5, ..rig.state.settings.profile(NodeId(3)).unwrap().clone() };
+    assert_eq!(rig.shares_after(three_copies_of(1000)), (900, 0));
+    rig.apply(Command::Settings(SettingsCommand::Introduce(NodeId(3), old))).unwrap();
+    assert_eq!(rig.shares_after(three_copies_of(1000)), (900, 10));
+}
