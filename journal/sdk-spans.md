@@ -15,7 +15,7 @@ A request that fails before it sends any header has its id only in the SDK. It i
 ## Tried
 
 `.ci/checks/sdks` has Flask export over gRPC and Node over HTTP with JSON, through TLS, beside live agents. All 20 ids from the error log open one tree, ten of them with no header.
-Forty batches that a node had answered were read after it was killed. The receiver has not been measured under load, and is not in the simulated fault tests.
+Forty batches that a node had answered were read after it was killed. The receiver had then not been measured under load, and was not in the simulated fault tests.
 
 conda-forge has no Grafana, on two tries, so Tempo's routes are tested only with the requests in its source.
 

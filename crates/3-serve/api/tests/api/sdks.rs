@@ -25,6 +25,8 @@ use crate::support::{self, Cluster, START_NS, Server, seeds};
 use crate::tempo::by_id;
 
 const INSIDE_NS: i64 = MILLISECOND_NS / 10;
+/// One host's clock is said to be.
+const FAR_AHEAD_NS: i64 = 300_000 * MILLISECOND_NS;
 
 #[derive(Default)]
 pub struct Sent {
@@ -177,7 +179,7 @@ impl Scene {
         let sent = Sent { spans: self.sent.spans.clone(), lacks: self.sent.lacks.clone() };
         let router = reqpath_api::router(
             Arc::new(MemoryTraces::new(&self.traces)),
-            Arc::new(Cluster { sent, ..Cluster::default() }),
+            Arc::new(Cluster { sent, clock_offset_ns: Some(FAR_AHEAD_NS), ..Cluster::default() }),
         );
         Server::of(HashKeys::new([HashKey::derive(b"a secret")]).give_to(router)).await
     }
@@ -416,4 +418,20 @@ async fn an_answer_gives_what_could_be_read_and_says_that_there_may_be_more() {
         assert!(found.status == 1 && found.message.contains("a parcel is lost"));
     }
     assert_eq!(server.get(&format!("/tempo/api/v2/traces/{}", "f".repeat(32))).await.status(), 503);
+}
+
+#[tokio::test]
+async fn on_a_host_whose_clock_is_far_off_a_request_and_its_rivals_are_still_found() {
+    let mut scene = Scene::new(5);
+    let [stored, neighbour] = [0.0, 20.0].map(|at_ms| {
+        let mut request = scene.request("rates", at_ms, 100.0, TraceContext::default());
+        (request.peer.port, request.facts.protocol) = (41_000, Some(Protocol::Grpc));
+        scene.store(request, &[]);
+        let raw = &mut scene.traces.last_mut().unwrap().spans[0].span;
+        (raw.start_ns, raw.end_ns) = (raw.start_ns + FAR_AHEAD_NS, Some(raw.last_ns() + FAR_AHEAD_NS));
+        *raw
+    });
+    let id = scene.serve_and_send(&neighbour, true).trace();
+    assert_eq!(scene.judge().await, 1.0);
+    assert_ne!(tree(&scene.server().await, id).await.spans[0].id, stored.id);
 }

@@ -79,6 +79,7 @@ pub struct Cluster {
     /// By service.
     pub stuck: Vec<(&'static str, Stuck)>,
     pub sent: crate::sdks::Sent,
+    pub clock_offset_ns: Option<i64>,
 }
 
 #[async_trait]
@@ -145,7 +146,7 @@ impl Health for Cluster {
     async fn clocks(&self) -> Result<Vec<ClockReport>, String> {
         Ok(vec![ClockReport {
             host: "web-host".into(),
-            offset_ns: 5,
+            offset_ns: self.clock_offset_ns.unwrap_or(5),
             uncertainty_ns: 1,
             drift_ppm: 0.5,
             far_off: false,
