@@ -11,7 +11,27 @@ use crate::pipeline::Pipeline;
 /// waits for its deadline or for a request that is still open. It is more than the 5 s by which sound agents may be late.
 const LINKED_LATE_NS: i64 = 6500 * MILLISECOND_NS;
 
+fn was_linked_late(batch: &Stored) -> bool {
+    batch.due_ns.saturating_sub(batch.cut_ns) > LINKED_LATE_NS
+}
+
 impl HostState {
+    /// At a hand-over. The heir links these batches again, and would take their spans that wait for a backlog.
+    pub fn note_undecided(&mut self) {
+        let in_time = self.linked.iter().filter(|batch| !was_linked_late(batch));
+        let unsealed = in_time.flat_map(|batch| self.sealed.missing(batch.ordinals.clone()));
+        let mut undecided =
+            Vec::from_iter(unsealed.chain(self.undecided.iter().copied()).filter(|&it| !self.is_lent(it)));
+        undecided.sort_unstable();
+        undecided.dedup();
+        self.undecided = undecided;
+    }
+
+    fn undecided_spans(&self, Stored { ordinals, .. }: &Stored) -> u64 {
+        let [first, end] = [ordinals.start, ordinals.end].map(|bound| self.undecided.partition_point(|&it| it < bound));
+        self.undecided[first..end].iter().filter(|&&ordinal| !self.sealed.contains(ordinal)).count() as u64
+    }
+
     /// From its oldest unsealed span until now, if that is overdue. In a backlog a tree can wait for a long request that
     /// ended well after it did, so a lag reaches back to here.
     pub fn overdue(&self, now_ns: i64) -> Option<CaptureGap> {
@@ -27,8 +47,10 @@ impl HostState {
     }
 
     pub fn lag(&self, now_ns: i64) -> Lag {
-        let linked_late = self.linked.iter().filter(|batch| batch.due_ns.saturating_sub(batch.cut_ns) > LINKED_LATE_NS);
-        let is_pending = |batch: &&Stored| self.sealed.count_missing(batch.ordinals.clone()) > self.lent_spans(batch);
+        let linked_late = self.linked.iter().filter(|batch| was_linked_late(batch));
+        let is_pending = |batch: &&Stored| {
+            self.sealed.count_missing(batch.ordinals.clone()) > self.lent_spans(batch) + self.undecided_spans(batch)
+        };
         let pending = linked_late.chain(&self.unlinked).chain(self.batches_ahead()).find(is_pending);
         // An agent that ships its present ahead shows as prompt, so answers would pass over what is in its spool.
         let spooled_ns = self.ahead.as_ref().map(|_| self.shipped_through_ns);

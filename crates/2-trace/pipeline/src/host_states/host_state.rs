@@ -68,6 +68,10 @@ pub(crate) struct HostState {
     pub survivors: Vec<Span>,
     #[serde(with = "packed")]
     pub loans: Vec<Loan>,
+    /// In order: the unsealed spans that an earlier owner had been given in time, and could not lend yet. Most wait for a
+    /// request that is still open.
+    #[serde(with = "packed", skip_serializing_if = "Vec::is_empty")]
+    pub undecided: Vec<u64>,
     /// In which the assemblers have heard of its [inherited](Marks::is_inherited) batches.
     pub inherited_view: u64,
     /// Only on its way to an heir.
@@ -547,7 +551,7 @@ impl HostState {
         self.give_up_batches(|batch| batch.position <= position);
     }
 
-    fn is_lent(&self, ordinal: u64) -> bool {
+    pub fn is_lent(&self, ordinal: u64) -> bool {
         self.loans.iter().any(|loan| loan.ordinals.binary_search(&ordinal).is_ok())
     }
 
@@ -606,6 +610,7 @@ impl HostState {
         let first_pending = sealed.missing(0..self.next_ordinal).next();
         self.former_clocks.forget_before(first_pending.unwrap_or(self.next_ordinal));
         self.dedup_candidates.forget_before(first_pending.unwrap_or(self.next_ordinal));
+        self.undecided.retain(|&ordinal| !sealed.contains(ordinal));
         self.loans.retain_mut(|loan| {
             loan.ordinals.retain(|&ordinal| !sealed.contains(ordinal));
             !loan.ordinals.is_empty()

@@ -114,3 +114,37 @@ fn moves_end_no_live_window_and_rewind_no_backlog() {
         assert!(pieces.is_empty(), "{} traces are in pieces: {}", pieces.len(), list(&pieces, back_ns));
     }
 }
+
+/// Each request makes a call, and then stays open for 20 s.
+#[test]
+fn long_requests_of_a_host_that_moves_are_no_lag() {
+    let workload = r#"
+seconds = 60
+
+[[service]]
+name = "office"
+runtime = "go"
+replicas = 6
+users_per_s = 6
+endpoint = [{ method = "GET /export", plan = [{ call = ["db"] }, { wait_ms = [20000, 0.01] }] }]
+
+[[service]]
+name = "db"
+runtime = "go"
+endpoint = [{ method = "GET /rows", plan = [{ wait_ms = [5, 0.5] }] }]
+"#;
+    let workload = Workload::parse(workload, "exports".as_ref()).unwrap();
+    survive_with(&Scenario { workload, ..incident(1, 3) }, async |rig: &Rig| {
+        let mut lags_ms = Vec::new();
+        sleep(25 * SECOND).await;
+        for turn in 0..2 {
+            rig.move_hosts(turn).await?;
+            for _ in 0..20 {
+                sleep(SECOND / 2).await;
+                lags_ms.push(rig.cluster.any().partial_status().await?.backlog_ms);
+            }
+        }
+        assert!(lags_ms.iter().all(|&lag_ms| lag_ms < 3_000), "{lags_ms:?}");
+        Ok(())
+    });
+}
