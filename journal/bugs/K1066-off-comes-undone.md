@@ -17,3 +17,5 @@ Not checking in until the zone is known would have kept every other switch out d
 **Cost.** One more field each way in a check-in. A node of the earlier release ignores it, and sends everything.
 
 **Tests.** `a_switch_waits_for_no_large_set_and_none_comes_undone_meanwhile`. The testers' scenes cover the hung disk and the backlog.
+
+**The fix's tester** (a model) moved `capture = false` from a small set into a large one, and 94 spans were captured: the small set went before the large one's text had come. No set is now taken away until every text is there. The test above moves a switch so.

@@ -50,16 +50,19 @@ impl ClusterRules {
         self.fetched = rules.into_iter().flatten().filter(|set| !withheld.contains(&set.id)).collect();
     }
 
-    /// Gives the new rules, if they have changed. Until a set's text has come, the last for its labels holds.
+    /// Gives the new rules, if they have changed. While a text is yet to come, sets are only added, since a switch may have
+    /// moved into it.
     pub fn take(&mut self, Answer { rules, withheld }: Answer) -> Option<Rules> {
         let held = Vec::from_iter(self.sets.iter().cloned().chain(std::mem::take(&mut self.fetched)));
         let wanted = rules.unwrap_or_else(|| held.clone());
         self.lacks_text = withheld.iter().any(|&id| held.iter().all(|it| it.id != id));
         let with_text = |set: RuleSet| match withheld.contains(&set.id) {
-            true => held.iter().find(|it| it.id == set.id).or(held.iter().find(|it| it.labels == set.labels)).cloned(),
+            true => held.iter().find(|it| it.id == set.id).cloned(),
             false => Some(set),
         };
-        let sets = Vec::from_iter(wanted.into_iter().filter_map(with_text));
+        let mut sets = Vec::from_iter(wanted.into_iter().filter_map(with_text));
+        let leaving = self.sets.iter().filter(|old| self.lacks_text && sets.iter().all(|it| it.id != old.id));
+        sets.extend(Vec::from_iter(leaving.cloned()));
         if sets.iter().map(|set| set.id).eq(self.sets.iter().map(|set| set.id)) {
             return None;
         }
@@ -128,7 +131,7 @@ mod tests {
     fn a_switch_waits_for_no_large_set_and_none_comes_undone_meanwhile() {
         let (folder, mut sets) = (tempfile::tempdir().unwrap(), RuleSets::default());
         let (mut agent, _) = ClusterRules::open(Rules::default(), folder.path()).unwrap();
-        set(&mut sets, None, "probes = false".into());
+        set(&mut sets, Some(("zone", "a")), "probes = false".into());
         assert!(!agent.take(answer(&sets, &agent, 100)).unwrap().probes());
         set(&mut sets, None, format!("probes = false # {}", "x".repeat(5000)));
         set(&mut sets, Some(("zone", "a")), "capture = false".into());
