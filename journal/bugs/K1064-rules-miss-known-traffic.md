@@ -18,3 +18,4 @@ A call that is open during a change keeps the name that it began with.
 
 **The fix's tester** (a model) found a regression. The cache was emptied at 4 MiB though connections still held its templates, so each got copies, which counted toward the connections' limit.
 With 6,000 statements, 20 of 80 connections were evicted. The cache now keeps what is held, and connections are not charged: `connections_share_the_templates_of_thousands_of_prepared_statements`.
+It also found that HPACK's table now kept every value of up to 256 bytes, in case a rule made it an id, which got 1,500 connections evicted. Values of 80 bytes or more are again kept only if they are ids when they come: `long_values_that_are_no_ids_are_not_kept`.

@@ -159,7 +159,7 @@ impl Decoder {
         let entry = match block[0] {
             0x80.. => self.entry(integer(block, 7)?)?,
             0x40.. => {
-                let entry = self.literal(block, 6)?;
+                let entry = self.literal(block, 6, rules)?;
                 self.insert(entry.clone());
                 entry
             }
@@ -167,17 +167,15 @@ impl Decoder {
                 self.entries_max = self.entries_max.max(integer(block, 5)? / ENTRY_OVERHEAD_BYTES).min(ENTRIES_MAX);
                 return Some(());
             }
-            _ => self.literal(block, 4)?,
+            _ => self.literal(block, 4, rules)?,
         };
         fields.add(entry, rules);
         Some(())
     }
 
     fn insert(&mut self, entry: Entry) {
-        let size = |Entry { key, value }: &Entry| {
-            let name = if let Key::Custom(name) = key { Some(name) } else { None };
-            value.iter().chain(name).map(|text| text.len() + ENTRY_OVERHEAD_BYTES).sum::<usize>()
-        };
+        // Entries of one header share its name.
+        let size = |entry: &Entry| entry.value.as_ref().map_or(0, |value| value.len() + ENTRY_OVERHEAD_BYTES);
         if self.entries.len() >= self.entries_max {
             self.value_bytes -= self.entries.pop_back().as_ref().map_or(0, size);
         }
@@ -204,7 +202,7 @@ impl Decoder {
         Some(Entry { key, value: Some(value.as_bytes().into()) })
     }
 
-    fn literal(&self, block: &mut &[u8], prefix_bits: u32) -> Option<Entry> {
+    fn literal(&self, block: &mut &[u8], prefix_bits: u32, rules: &IdRules) -> Option<Entry> {
         let key = match integer(block, prefix_bits)? {
             0 => match &*Text::take(block)?.decode()? {
                 b":method" => Key::Method,
@@ -218,14 +216,15 @@ impl Decoder {
                     Key::Caller(index as u8)
                 }
                 name if name.starts_with(b"grpc-") || name.starts_with(b":") => Key::Other,
-                name => Key::Custom(name[name.len().saturating_sub(VALUE_BYTES_MAX)..].into()),
+                name => Key::Custom(name[name.len().saturating_sub(CUSTOM_BYTES_MAX)..].into()),
             },
             index => self.entry(index)?.key,
         };
         let text = Text::take(block)?;
         let value = match (&key, text.bytes.len()) {
             // A nameless value may be a status, or an id of 32 to 55 characters.
-            (Key::Other, _) | (Key::Unknown, 3..20 | 56..) | (Key::Custom(_), VALUE_BYTES_MAX..) => None,
+            (Key::Other, _) | (Key::Unknown, 3..20 | 56..) => None,
+            (Key::Custom(name), CUSTOM_BYTES_MAX..) if rules.what_is_in(name).is_none() => None,
             // Tokens differ most in their signatures.
             (Key::Caller(0 | 1), length) => Some(text.bytes[length.saturating_sub(CUSTOM_BYTES_MAX)..].into()),
             _ => Some(text.decode().map(|value| value[..value.len().min(VALUE_BYTES_MAX)].into())?),
@@ -275,6 +274,13 @@ fn integer(block: &mut &[u8], prefix_bits: u32) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn long_values_that_are_no_ids_are_not_kept() {
+        let (mut decoder, rules) = (Decoder::default(), IdRules::default());
+        (0..200).for_each(|_| _ = decoder.decode(&[&b"\x40\x05x-key\x78"[..], &[b'a'; 120]].concat(), true, &rules));
+        assert_eq!((decoder.entries.len(), decoder.value_bytes), (128, 0));
+    }
 
     #[test]
     fn new_rules_reach_the_headers_in_the_table() {
