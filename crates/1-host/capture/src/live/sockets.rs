@@ -4,6 +4,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::RangeInclusive;
 
 use nix::sched::{CloneFlags, setns};
 use reqpath_records::{Endpoint, Kind, MILLISECOND_NS};
@@ -71,12 +72,17 @@ pub(super) struct Sockets {
     kernel: Socket,
     /// The interface of each of the namespace's addresses.
     pub interfaces: Vec<(IpAddr, u32)>,
+    /// The ports that the namespace gives to sockets that connect.
+    ephemeral_ports: RangeInclusive<u16>,
 }
 
 impl Sockets {
     pub fn open() -> io::Result<Self> {
-        netlink::open(libc::NETLINK_SOCK_DIAG)
-            .map(|kernel| Sockets { kernel, interfaces: interfaces::indexed_addresses() })
+        let (kernel, interfaces) = (netlink::open(libc::NETLINK_SOCK_DIAG)?, interfaces::indexed_addresses());
+        let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+        let mut ends = range.split_whitespace().filter_map(|port| port.parse().ok());
+        let ephemeral_ports = ends.next().unwrap_or(32_768)..=ends.next().unwrap_or(u16::MAX);
+        Ok(Sockets { kernel, interfaces, ephemeral_ports })
     }
 
     /// For another process's network namespace, which lives at least as long as this. It needs `CAP_SYS_ADMIN`.
@@ -117,7 +123,7 @@ impl Sockets {
         }
     }
 
-    /// A socket whose port nobody listens on was not accepted, so it has connected.
+    /// A socket on an ephemeral port that nobody listens on has connected. On another, its server may be draining.
     pub fn role(&self, local: Endpoint, remote: Endpoint) -> Option<Kind> {
         // Within a container, its own address stands for its loopback.
         let loopbacks = [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()];
@@ -125,6 +131,7 @@ impl Sockets {
         let inner = loopbacks.map(|loopback| [local, remote].map(|end| Endpoint::new(loopback, end.port)));
         [[local, remote]].into_iter().chain(inner).find_map(|[local, remote]| match self.listener(local, 0) {
             Some(_) => Some(Kind::Server),
+            None if !self.ephemeral_ports.contains(&local.port) => None,
             None => (self.connection(local, remote) != Found::Gone).then_some(Kind::Client),
         })
     }
@@ -298,6 +305,18 @@ mod tests {
                 assert_eq!(sockets.role(from, "127.0.0.9:9".parse().unwrap()), None);
             }
         }
+    }
+
+    #[test]
+    fn a_server_that_has_closed_its_listener_is_no_client() {
+        let (mut sockets, listener) = (Sockets::open().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let [from, to] =
+            [client.local_addr(), client.peer_addr()].map(|it| it.unwrap().to_string().parse::<Endpoint>().unwrap());
+        let _accepted = listener.accept().unwrap();
+        drop(listener);
+        sockets.ephemeral_ports = from.port..=from.port;
+        assert_eq!([sockets.role(from, to), sockets.role(to, from)], [Some(Kind::Client), None]);
     }
 
     #[test]
