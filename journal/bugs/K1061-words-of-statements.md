@@ -22,3 +22,5 @@ Statements of Transact-SQL are parted at its reserved words (`sql/batch.rs`), an
 `what_mappers_write_stays_readable` guards against hiding everything.
 
 **The fix's tester** (a model) found that 17 columns `order_…` used up the hashes of their place, so that two tables became `order_{id}`. Columns now have no such bound and take no part in it: `columns_take_no_names_from_tables`.
+It also found `user_nickname` and `user_guid` merged as `user_{id}`, so a column is now a hash where a table would be `{id}`. And it found four rare clauses that passed for those of columns, such as `STRAIGHT_JOIN`, which are now in the test of tenants.
+A table that is one word of the dictionary is shown by the rule for names, even if its schema bears the same word and is hidden.

@@ -6,7 +6,7 @@
 
 **Cause.** Each part of a name was judged alone, and `a2` or `da` passes for an abbreviation. The methods met the test for random tokens, which counts capitals and digits.
 
-**Fix.** Three or more short hex numbers in a row are one `{id}`, or five if none has a digit. In code, a part that is at least half known words is no token. An operation is never a person's handle.
+**Fix.** Three or more short hex numbers in a row are one `{id}`, or five if at most one has a digit. In code, a part that is at least half known words is no token. An operation is never a person's handle.
 
 **Cost.** A topic such as `a1.b2.c3` is now `{id}`.
 

@@ -15,6 +15,8 @@ const SEPARATORS: &[u8] = b"_-.:/";
 const BYTES_MAX: usize = 100;
 /// These are abbreviations, such as `db`, `eu` and `io`.
 const SHORT_WORD_BYTES: usize = 2;
+/// As in `i18n`. With more, a word of code is a value.
+const NAME_DIGITS_MAX: usize = 2;
 
 /// Products, and the abbreviations of schemas.
 const TECHNICAL: &str = include_str!("technical.txt");
@@ -93,6 +95,11 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, words: &mut Word
             _ if is_compound(part, spelling) => Shown::Plainly,
             _ => show(part, place),
         };
+        // Columns stay apart. One with more digits may be a label that a mapper has drawn.
+        let is_word = part.first().is_some_and(u8::is_ascii_alphabetic) && digits(part) <= NAME_DIGITS_MAX;
+        if shown == Shown::Variable && spelling == Spelling::Column && is_word && out.len() - start < BYTES_MAX {
+            shown = Shown::Hashed;
+        }
         // A wide table has many like columns, and they are no values.
         let is_bounded = !main.contains(&offset) && spelling != Spelling::Column || spelling == Spelling::Key;
         if shown == Shown::Hashed
@@ -125,7 +132,8 @@ fn parts_of_ids(text: &[u8]) -> Vec<bool> {
     let is_hex = |part: &[u8]| part.len() <= 4 && part.iter().all(u8::is_ascii_hexdigit);
     let is_id = |run: &[&[u8]]| {
         let numbers = run.iter().filter(|part| !part.is_empty()).count();
-        is_hex(run[0]) && numbers >= if run.concat().iter().any(u8::is_ascii_digit) { 3 } else { 5 }
+        let with_digits = run.iter().filter(|part| digits(part) > 0).count();
+        is_hex(run[0]) && numbers >= if with_digits > 1 { 3 } else { 5 }
     };
     let runs = parts.chunk_by(|one, next| is_hex(one) && is_hex(next));
     runs.flat_map(|run| std::iter::repeat_n(is_id(run), run.len())).collect()
@@ -142,9 +150,13 @@ fn is_compound(part: &[u8], spelling: Spelling) -> bool {
     let (known, others): (Vec<&[u8]>, Vec<&[u8]>) =
         long.partition(|word| show(word, Place::Doubtful) == Shown::Plainly);
     words.len() > 1
-        && part.iter().filter(|byte| byte.is_ascii_digit()).count() <= 2
+        && digits(part) <= NAME_DIGITS_MAX
         && 2 * known.concat().len() >= part.len()
         && (spelling == Spelling::Code || others.is_empty())
+}
+
+fn digits(part: &[u8]) -> usize {
+    part.iter().filter(|byte| byte.is_ascii_digit()).count()
 }
 
 /// The last of the parts from here on, if it is a common word. With a name's beginning, it tells like names from others.
@@ -259,7 +271,7 @@ mod tests {
             tenant_acme_orders=tenant_{id}_orders amq.gen-JzTY20BRgKO-a_HjmUJj0wLg=amq.gen-{id} alice@example.com={id} \
             jobs.0a1b2c3d-face-4abc-beef-444455556666.done=jobs.{id}.done hunter2={id} canary7={id} t1 \
             alice_orders=#_orders NGUYEN.INVOICES=#.INVOICES GarciaOrders=# django_session kafka.lag stock \
-            sensors/a2:c1:da:a0:ee:e8/status=sensors/{id}/status sensors.ab-cd-de-ad-be-ef=sensors.{id} db.feed.add \
+            sensors/a2:c1:da:a0:ee:e8/status=sensors/{id}/status sensors.ab-cd-de-ad-be-ef=sensors.{id} db.feed.add b2b_feed_add \
             nodes/fe80::a2:c1/status=nodes/{id}/status \
             initech_orders=#_orders walrus_orders=#_orders walrus change_tag_def waybill_items vessels_history BlackList";
         let hosts = "api.stripe.com marrowgate=# marrowgate.prod.svc.cluster.local www.bbc.co.uk=www.#.co.uk \
@@ -279,7 +291,10 @@ mod tests {
             (Spelling::Host, hosts),
             (Spelling::Code, code),
             (Spelling::Schema, schemas),
-            (Spelling::Column, "OrderID shipped_at address1 initech_id=#_id ShipmentIkeaID2={id}"),
+            (
+                Spelling::Column,
+                "OrderID shipped_at address1 initech_id=#_id ShipmentIkeaID2=# user_zqnick=user_# ipv4=# x81b52={id}",
+            ),
         ];
         let cases = kinds.into_iter().flat_map(|(spelling, cases)| cases.split(' ').map(move |case| (spelling, case)));
         let wrong = cases.filter_map(|(spelling, case)| {

@@ -94,7 +94,8 @@ impl Template {
         let (dialect, tokens) = (lexer.dialect, Vec::from_iter(lexer));
         let with_verb = |tokens| (tokens, first_verb(<[_]>::iter(tokens).copied()).unwrap_or(OTHER));
         let mut statements = batch::statements(&tokens, dialect).map(with_verb);
-        let work = statements.clone().find(|(_, verb)| !is_preamble(verb) && *verb != OTHER);
+        let work =
+            statements.clone().find(|(tokens, verb)| !is_preamble(verb) && *verb != OTHER && !only_assigns(tokens));
         let (tokens, verb) = work.or(statements.next()).unwrap_or((&[], OTHER));
         let outline = Outline::new(tokens, verb);
         let shape = Shape::of(&outline).map(|shape| (FxBuildHasher.hash_one(&shape), shape));
@@ -136,6 +137,12 @@ impl Statement {
     pub fn name(&self, call: &mut Call) {
         (call.method, call.statement) = (self.method, self.shape);
     }
+}
+
+/// Transact-SQL's `SELECT @name = value`, with no table.
+fn only_assigns(tokens: batch::Tokens) -> bool {
+    matches!(tokens, [(_, verb), (_, Token::Literal), (_, Token::Sign(b'=')), ..] if verb.among("SELECT").is_some())
+        && tokens.iter().all(|(_, token)| token.among("FROM").is_none())
 }
 
 fn lexer(text: &[u8], is_cut: bool, dialect: Dialect) -> Lexer<'_> {

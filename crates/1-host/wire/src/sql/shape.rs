@@ -16,7 +16,8 @@ const MARKS: [(char, Spelling); 3] =
     [('\x01', Spelling::Schema), ('\x02', Spelling::Resource), ('\x03', Spelling::Column)];
 const END: char = '\0';
 const COLUMN_CLAUSES: &str = "SELECT WHERE SET BY HAVING ON CONFLICT RETURNING OUTPUT";
-const TABLE_CLAUSES: &str = "FROM JOIN APPLY USING INTO TABLE OF FOR WITH INSERT UPDATE DELETE MERGE REPLACE";
+const TABLE_CLAUSES: &str =
+    "FROM JOIN STRAIGHT_JOIN APPLY USING INTO TABLE OF FOR WITH INSERT UPDATE DELETE MERGE REPLACE CONSTRAINT TRIGGER";
 
 static KEYWORDS: LazyLock<FxHashSet<&[u8]>> =
     LazyLock::new(|| include_str!("keywords.txt").split_whitespace().map(str::as_bytes).collect());
@@ -132,6 +133,8 @@ fn among_columns(outline: &Outline, tables: &FxHashSet<usize>) -> Vec<bool> {
             }
             Token::Sign(b')') => clause = outer.pop().unwrap_or_default(),
             Token::Sign(b',') if clause == "ON" => clause = "FROM",
+            // As in `FORCE INDEX FOR ORDER BY` and `DISABLE TRIGGER name ON`.
+            token if matches!(clause, "FOR" | "TRIGGER") && token.among("BY ON").is_some() => {}
             token => clause = token.among(COLUMN_CLAUSES).or(token.among(TABLE_CLAUSES)).unwrap_or(clause),
         }
         crate::listed(clause.as_bytes(), COLUMN_CLAUSES).is_some()

@@ -120,7 +120,9 @@ fn a_batch_needs_no_semicolons() {
     ];
     for query in whole {
         let name = format!("{} orders", query.split(' ').next().unwrap());
-        for before in ["", "SET NOCOUNT ON", "BEGIN TRAN", "BEGIN TRY SET @a = (SELECT 1 FROM carts)"] {
+        for before in
+            ["", "SET NOCOUNT ON", "BEGIN TRAN", "SELECT @a = GETDATE()", "BEGIN TRY SET @a = (SELECT 1 FROM carts)"]
+        {
             for after in ["", "ALTER LOGIN max DISABLE", "SELECT b FROM carts", "SET ROLE a", "EXEC pay a", "END TRY"] {
                 let text = format!("{before}\n{}\n{after}", query.replace('?', "7"));
                 assert_eq!(read(&text, false, Transact), (&*name, query), "{text}");
@@ -155,7 +157,7 @@ fn what_mappers_write_stays_readable() {
 }
 
 /// `%` is a tenant, whose name may be a word of the dictionary.
-const WITH_TENANTS: [&str; 15] = [
+const WITH_TENANTS: [&str; 19] = [
     "SELECT %.orders.id, %.orders.total FROM %.orders WHERE %.orders.id = 7",
     "SELECT %.orders.id AS %_orders_id, a AS shop_%_orders_id FROM %.orders",
     "SELECT %_orders.id AS orders_%_id FROM %_orders",
@@ -169,6 +171,10 @@ const WITH_TENANTS: [&str; 15] = [
     "INSERT BULK %_parcels (weight int)",
     "DELETE %_orders FROM %_orders JOIN items ON a = b",
     "SELECT a FROM orders JOIN items ON a = b, %_carts",
+    "SELECT a FROM orders JOIN items ON a = b STRAIGHT_JOIN %_carts",
+    "SELECT a FROM orders FORCE INDEX FOR ORDER BY (a), %_carts",
+    "UPDATE orders SET a = 1 DISABLE TRIGGER audit ON %_carts",
+    "INSERT INTO orders VALUES (1) ON CONFLICT ON CONSTRAINT %_orders_pkey DO NOTHING",
     "MERGE INTO orders USING %.items ON a = b WHEN MATCHED THEN DELETE",
     "WITH %_recent AS (SELECT a FROM %.orders) SELECT a FROM %_recent",
 ];
