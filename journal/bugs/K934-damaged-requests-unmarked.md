@@ -29,3 +29,6 @@ Calls that were given up are left out. They are open for long, so other batches 
 **Cost.** More whole requests are marked during a loss while their route fails. That was not measured on a worst day, nor has that day's share been measured again.
 
 **Test.** `a_request_that_may_have_lost_a_refused_call_is_not_cleared`.
+
+**The fix's tester** (a model) lost every refused call of a brief outage, in requests that succeeded all the same, and five of eight were complete. So a request with fewer calls than its kind has ever stopped at is not cleared either:
+`a_request_that_lacks_a_call_which_its_kind_always_makes_is_not_cleared`. What is left is a call that is optional, rare, refused, and the only one of its kind about then. No record tells of that.

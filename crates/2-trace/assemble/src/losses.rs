@@ -3,7 +3,8 @@
 //! A lost request shows as its caller's missing callee. A lost call leaves no mark in its parent, except that the parent
 //! was open in a period that its agent left uncovered, and may have fewer calls than its kind can have. Few such requests
 //! did lose one. So if its callee would show, the request is held until it is known whether one does. A call that is
-//! refused has no callee, so nothing clears a request that failed for no visible cause, or whose like have such calls.
+//! refused has no callee, so nothing clears a request that failed for no visible cause, that has fewer calls
+//! than its like ever have, or whose like have refused calls.
 
 use reqpath_records::{Breakdown, Call, Instance, Lapse, MILLISECOND_NS, Name, Span, Uncovered};
 use rustc_hash::FxHashMap;
@@ -104,7 +105,8 @@ impl Losses {
 
     /// For one that may have lost a call. Returns whether it is held, or must be marked at once.
     pub fn hold(&mut self, home: Home, request: &Span, calls: &[Call], habits: &Habits, fleet: &Fleet) -> bool {
-        if request.failed() && !calls.iter().any(|call| call.span.failed()) {
+        let is_short = matches!(habits.after(request, calls.len()), Some(Habit { stopped: 0, went_on: 1.. }));
+        if is_short || request.failed() && !calls.iter().any(|call| call.span.failed()) {
             return false;
         }
         let host = request.instance.host();

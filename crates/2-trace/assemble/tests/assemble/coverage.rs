@@ -666,3 +666,15 @@ fn a_request_that_may_have_lost_a_refused_call_is_not_cleared() {
         assert_eq!(trace_of(&traces, 10_021).is_complete(), !is_marked, "{refused:?}");
     }
 }
+
+#[test]
+fn a_request_that_lacks_a_call_which_its_kind_always_makes_is_not_cleared() {
+    let visit = |number: u32| {
+        let (from_ms, calls) = (20 * i64::from(number), usize::from(number != 501));
+        let [client, server] = call(10 * number + 1, 1, 2, from_ms + 4, from_ms + 6);
+        let served = request(call(10 * number, 250, 1, from_ms, from_ms + 15)[1], &[client][..calls]);
+        [served, request(server, &[])].into_iter().take(1 + calls)
+    };
+    let traces = assemble_declaring((0..900).flat_map(visit).collect(), 1, 10_023..10_027, None);
+    assert_eq!(marked(&traces), ["10021 agent_dropped:h1"]);
+}
