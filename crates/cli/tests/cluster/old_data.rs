@@ -45,6 +45,11 @@ fn the_fifth_release_keeps_its_traces_and_its_cursors_and_links_its_pending_span
     check_cursor(&check("tests/data/cluster-6"), include_str!("../data/cluster-6/cursor"));
 }
 
+#[test]
+fn the_sixth_release_keeps_its_traces_and_its_cursors_and_links_its_pending_spans() {
+    check_cursor(&check("tests/data/cluster-7"), include_str!("../data/cluster-7/cursor"));
+}
+
 /// The earlier ones had no such command. It was taken as the folders are, by `cluster backup` in place of the kill.
 #[test]
 fn the_fourth_releases_backup_gives_back_its_traces_and_its_pending_spans() {
@@ -53,16 +58,16 @@ fn the_fourth_releases_backup_gives_back_its_traces_and_its_pending_spans() {
     check_whole(&cluster, &fixture, 50);
 }
 
-/// Its nodes may still run, or come back, and would drop them from final traces in a merge.
+/// Its nodes cannot run beside this release's, so nothing waits for the upgrade to be finished.
 #[test]
-fn facts_that_the_fifth_release_does_not_know_are_stored_only_once_the_upgrade_is_finished() {
+fn the_fifth_releases_folder_stores_newer_facts_at_once() {
     let (cluster, _) = start("tests/data/cluster-6");
     assert_eq!(cluster.until(|_| true).level, 5);
     let before = trace_with_new_facts(&cluster, 1);
     eventually(|| cluster.ask("cluster finish-upgrade"));
     let after = trace_with_new_facts(&cluster, 2);
     let facts = |trace: &Value| trace["spans"][1]["unproven"].clone();
-    assert_eq!([facts(&before), facts(&after)], [json!(null), json!(["outcome"])]);
+    assert_eq!([facts(&before), facts(&after)], [json!(["outcome"]), json!(["outcome"])]);
     for trace in [before, after] {
         let known = ["observed_by", "destination", "message_key"].map(|name| trace["spans"][1][name].as_str());
         assert_eq!(known, ["unproven", "0123456789ab", "00000000000a"].map(Some));
