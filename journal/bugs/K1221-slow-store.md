@@ -8,7 +8,11 @@
 
 **Cause.** A node does one job at a time, and reads its inputs one by one, each in three rounds of requests (`query/src/upkeep.rs`, `store/src/pieces.rs`).
 
-**Scene.** `s3/retention_falls_behind_in_s3`.
+**Scene.** `s3/retention_falls_behind_in_s3`. One run ended:
+
+```
+with a retention of 48 s, traces stay for 103 s, and that grows by 0.52 s a second
+```
 
 ## K1225
 

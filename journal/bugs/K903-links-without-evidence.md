@@ -1,4 +1,4 @@
-# K903, N25, N26, K600, K528, U16, A44, A47, A48, A51, A41, A42, C6, C25, U1, U15: timing alone cannot link a crowd, and probes know only listed idioms
+# K903, K744, N25, N26, K600, K528, U16, A44, A47, A48, A51, A41, A42, C6, C25, U1, U15: timing alone cannot link a crowd, and probes know only listed idioms
 
 **Found by** the project's own tests, benchmarks and reviews. These are still open, and no fix has been tried since 0.3.0. The causes are the likeliest ones.
 
@@ -8,7 +8,23 @@
 
 **Cause.** Timing cannot tell a saturated pool's tasks apart. Following its threads did not help.
 
-**Test.** There is none yet.
+**Scene.** `agent/saturated_java_pool_loses_its_links`. One run ended:
+
+```
+329 of 45795 calls are linked to their own requests
+```
+
+## K744
+
+**How it shows.** Without probes, a quick call on a new connection can get the name of another service of its host that calls the same server. Its owner is unproven, and both services' traces are rated for that.
+
+**Cause.** The socket has gone before the agent looks, so it guesses the server's latest caller.
+
+**Scene.** `agent/quick_calls_get_another_services_name`. One run ended:
+
+```
+34 of 1200 calls have the other service's name
+```
 
 ## N25
 

@@ -265,6 +265,34 @@ def other_namespace():
     return ["nsenter", "-t", str(holder.pid), "-n"]
 
 
+def pooled_relay(dial, request, count=24, prefix=()):
+    """`relay` opens a pool as it starts, and sends `request` on its longest idle connection for each of its own
+    requests. Both are Python's expressions.
+    """
+    code = f"""import queue
+pool = queue.Queue()
+for _ in range({count}):
+    for _ in range(65536 // {count}):  # Other sockets come and go, as on any host.
+        socket.socket().close()
+    pool.put({dial})
+open("pooled", "w")
+def answer(request):
+    connection = pool.get()
+    connection.sendall({request})
+    assert connection.recv(9999)
+    pool.put(connection)
+"""
+    child = python_service(
+        "relay",
+        8080,
+        "def unix(path):\n    it = socket.socket(socket.AF_UNIX)\n    it.connect(path)\n    return it\n" + code,
+        prefix,
+    )
+    until("the pool", 40, lambda: os.path.exists("pooled"))
+    time.sleep(0.5)
+    return child
+
+
 def visit(address, count, pause):
     connection = http.client.HTTPConnection(address, 8080, timeout=5)
     for _ in range(count):

@@ -1,0 +1,59 @@
+# K1243, K1233, K1239, K1244, K1245, K1246: what the fixes of 0.3.1 have left
+
+**Found by** an independent tester (a model), or in making those fixes. No fix has been tried yet for these cases.
+
+## K1243
+
+**How it shows.** An hour after its agent has died, a host that serves no calls, or only through a virtual IP, is forgotten. Traces without its part are then complete.
+
+**Cause.** Its requests look like those of a machine that took its address. See [N10](N10-dead-agent-is-forgotten.md).
+
+**Test.** There is none yet.
+
+## K1233
+
+**How it shows.** A connection that is older than the agent and has no reader can be read backwards, where its sockets cannot be asked: in a capture file, or on a container's loopback address other than 127.0.0.1 and ::1.
+
+**Cause.** The higher port is then taken for the client's. See [K1082](K1082-old-pools-read-backwards.md).
+
+**Scene.** `agent/old_pool_to_another_loopback_address`. One run ended:
+
+```
+484 of 484 spans are read backwards
+```
+
+## K1239
+
+**How it shows.** If a tenant's schema and its table have the same name, that word stays in the call's name.
+
+**Cause.** A table's name may be a plain word, and nothing remembers that the same word was hidden as its schema.
+
+**Scene.** `access/schema_named_as_its_table_leaks`. One run ended:
+
+```
+the call is `SELECT walrus`, with the statement `SELECT id FROM {0a56da}.{0a56da}`
+```
+
+## K1244
+
+**How it shows.** A host can capture for a while though its rules say off: until a large set with that switch has come, or after a restart while Kubernetes' API server is down, if that is its zone's first set.
+
+**Cause.** See [K1066](K1066-off-comes-undone.md).
+
+**Test.** There is none yet.
+
+## K1245
+
+**How it shows.** One-way traffic in a protocol with no reader leaves no mark, nor does an old MQTT connection whose only topics are shorter than three bytes.
+
+**Cause.** See [K1087](K1087-old-mqtt-connections.md).
+
+**Test.** There is none yet.
+
+## K1246
+
+**How it shows.** The overview can name a sound service, though nobody is paged: for a route's first burst of long requests, or for a callee's steady errors once its caller's agent has died.
+
+**Cause.** See [K1039](K1039-long-requests-page-as-a-hang.md) and [K1048](K1048-dead-agent-pages.md).
+
+**Test.** There is none yet.
