@@ -7,7 +7,7 @@ use reqpath_faults::simulated::Scenario;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each family's name, first seed and number of seeds.
-const DRAWN: [(&str, u64, u64); 9] = [
+const DRAWN: [(&str, u64, u64); 10] = [
     ("node_faults", 0, 256),
     ("agent_faults", Scenario::TROUBLED_FROM, 64),
     ("operations", Scenario::OPERATOR_SCENARIOS_FROM, 16),
@@ -16,6 +16,7 @@ const DRAWN: [(&str, u64, u64); 9] = [
     ("outages_and_name_clashes", Scenario::PARTING_FROM, 9),
     ("backlog_recoveries", Scenario::RECOVERIES_FROM, 9),
     ("two_sites", Scenario::SITES_FROM, 20),
+    ("backlogs_amid_moves", Scenario::BACKLOGS_FROM, 12),
     ("sdks", Scenario::SDKS_FROM, 24),
 ];
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use super::backlogs::SMALL_DISK_BYTES;
 use super::hardware::BLOB_FOLDER;
 use super::{Rig, SECOND, Server};
 
@@ -111,6 +112,13 @@ pub enum Fault {
     /// The link between a site and the witness drops all packets.
     WitnessDrops,
     WitnessRefuses,
+
+    /// No agent reaches a node. Hosts move until the backlog is gone, and once the cut is over sealing must not stand still.
+    MovesAfterCut,
+    /// The same after a time in which the nodes could link only a fifth to three fifths of their traffic.
+    MovesAfterOverload,
+    /// From then on each disk holds under a minute of the traffic.
+    SmallDisks,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -136,6 +144,8 @@ pub(super) enum Sort {
     Parting,
     /// Each seed from [`Scenario::SITES_FROM`](super::Scenario::SITES_FROM) has one.
     OfSites,
+    /// Seeds from [`Scenario::BACKLOGS_FROM`](super::Scenario::BACKLOGS_FROM) draw these.
+    Backlog,
 }
 
 impl Fault {
@@ -154,7 +164,8 @@ impl Fault {
             _ if self < Fault::BacklogThenWriteOff => Sort::Backdrop,
             _ if self < Fault::AllAgentsCut => Sort::Recovery,
             _ if self < Fault::SitesDrop => Sort::Parting,
-            _ => Sort::OfSites,
+            _ if self < Fault::MovesAfterCut => Sort::OfSites,
+            _ => Sort::Backlog,
         }
     }
 }
@@ -291,6 +302,11 @@ impl Rig {
             Fault::StarvedLinkers => self.starve_linkers(0.3 + self.world.rng.below(5) as f64 / 10.0, lasting).await,
             Fault::FleetCut => self.cut_fleet(lasting).await,
             Fault::AllAgentsCut => switch(lasting, |on| self.fleet.uplink.set_cut(on)).await,
+            Fault::MovesAfterCut => self.drain_amid_moves(switch(lasting, |on| self.fleet.uplink.set_cut(on))).await?,
+            Fault::MovesAfterOverload => {
+                self.drain_amid_moves(self.starve_linkers(0.2 + rng.below(5) as f64 / 10.0, lasting)).await?;
+            }
+            Fault::SmallDisks => self.cluster.servers.iter().for_each(|it| it.shrink_disk(SMALL_DISK_BYTES)),
             Fault::ClashingAgentCut => self.cut_clashing_agent(lasting).await,
             Fault::SitesDrop | Fault::SitesRefuse | Fault::SitesFlap | Fault::WitnessDrops | Fault::WitnessRefuses => {
                 self.cut_and_lose_site(fault, target, lasting).await?;

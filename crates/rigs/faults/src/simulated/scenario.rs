@@ -11,6 +11,7 @@ use reqpath_sim::{Options, Window, Workload};
 use strum::VariantArray;
 
 use super::Fault::*;
+use super::backlogs::SMALL_DISK_BYTES;
 use super::faults::Sort::{self, *};
 use super::{Aim, Fault, InjectedFault, SECOND, Sdks};
 use crate::Kept;
@@ -61,6 +62,8 @@ impl Scenario {
     pub const RECOVERIES_FROM: u64 = 90_000_000;
     /// Seeds from here on have two sites and a witness, cut a link between them, and lose a site.
     pub const SITES_FROM: u64 = 200_000_000;
+    /// Seeds from here on draw a backlog that drains while hosts move, with new connections or on small disks.
+    pub const BACKLOGS_FROM: u64 = 300_000_000;
     /// Seeds from here on add SDKs to what another family draws, and some tighten retention meanwhile.
     pub const SDKS_FROM: u64 = 900_000_000;
 
@@ -92,6 +95,9 @@ impl Scenario {
         let random = &mut SmallRng::seed_from_u64(seed);
         if seed >= Self::SDKS_FROM {
             return Scenario::draw_sdks(seed, random);
+        }
+        if seed >= Self::BACKLOGS_FROM {
+            return Scenario::draw_backlog(seed, random);
         }
         if seed >= Self::SITES_FROM {
             return Scenario::draw_sites(seed, random);
@@ -190,6 +196,33 @@ impl Scenario {
         };
         scenario.options.prompt_agents = random.random();
         scenario.options.seconds = Some((at + injected_fault.lasting + 16 * SECOND).as_secs() as f64);
+        scenario
+    }
+
+    fn draw_backlog(seed: u64, random: &mut SmallRng) -> Self {
+        let (fault, at) = ([MovesAfterCut, MovesAfterOverload][seed as usize % 2], 14 * SECOND);
+        let lasting = random.random_range(25 * SECOND..=55 * SECOND);
+        let mut scenario = Scenario { nodes: *[3, 3, 4, 5].choose(random).unwrap(), ..Scenario::calm(seed) };
+        scenario.injected_faults.push(InjectedFault::at_worst(fault, at, lasting));
+        if (seed / 2).is_multiple_of(2) {
+            scenario.injected_faults.push(InjectedFault::at_worst(SmallDisks, Duration::ZERO, Duration::ZERO));
+            scenario.retention.disk_budget = format!("{} B", SMALL_DISK_BYTES * 3 / 2).parse().ok();
+        }
+        if seed.is_multiple_of(3) {
+            let at = random.random_range(at + lasting / 2..=at + lasting + 8 * SECOND);
+            scenario
+                .injected_faults
+                .push(InjectedFault { aim: Aim::Follower, ..InjectedFault::at_worst(Kill, at, 3 * SECOND) });
+        }
+        // A request on a new connection needs every host's word.
+        let connections = if random.random_bool(0.7) { "single_use" } else { "pooled" };
+        let web = format!("users_per_s = 60\nconnections = \"{connections}\"");
+        let text = scenario.workload.text().replace("users_per_s = 18", &web);
+        scenario.workload = Workload::parse(&text, "mesh.toml".as_ref()).expect("the mesh is valid");
+        // What counts as a large backlog goes by this.
+        scenario.spool_bytes_max = *[4 << 20, 256 << 20].choose(random).unwrap();
+        (scenario.options.scale, scenario.options.prompt_agents) = (3.0, random.random());
+        scenario.options.seconds = Some((at + lasting).as_secs() as f64 + *[2.0, 25.0].choose(random).unwrap());
         scenario
     }
 
