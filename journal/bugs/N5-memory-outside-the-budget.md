@@ -1,6 +1,6 @@
 # N5, K952, K1217: some memory follows no limit
 
-**Found by** an independent tester (a model). The project already knew of N5, K952. No fix has been tried yet, beyond what 0.3.0 has. Causes are from reading, and none is confirmed by a fix.
+**Found by** an independent tester (a model). The project already knew of N5, K952. Causes are from reading unless figures are given, and none is confirmed by a fix.
 
 ## N5
 
@@ -18,7 +18,15 @@
 
 **How it shows.** A backlog that does not fit in memory has its traces split and marked. A node whose limit cannot hold its processes' models, every open span and its busiest host's largest batch can still pass it. After a dense backlog, nodes of 256 MiB stayed at 90 to 130% of their limit, and so 30 s behind.
 
-**Cause.** Over 80% of the limit every matcher is flushed after each short step, which costs more than the step and frees little. Over 75% no live window opens (`pipeline/src/linking/work.rs`, `catalog/src/controller/live_windows.rs`). That is a guess that fits the cliff.
+**Cause.** Over 80% of the limit every matcher is flushed after each short step, which costs more than the step and frees little. Over 75% no live window opens (`pipeline/src/linking/work.rs`, `catalog/src/controller/live_windows.rs`). That is only a part of it. One run each, on a shared machine:
+
+| Build | Resident, of 512 MiB | Cores busy | Sealed a second in the dense backlog |
+| --- | --- | --- | --- |
+| As it is | 400 to 415 | 80 to 90% | 52,000 to 72,000 |
+| With no flush | 430 to 455 | 35 to 45% | 48,000 to 68,000 |
+
+So the flush doubles a span's cost and frees about 30 MiB. Without it the credit is the limit, since it follows what is free. Dropping the flush was not kept: it gains no speed, and comes nearer to a kill.
+With a limit of 600 MiB, a sampling allocator found 313 MiB live of 470 resident, and no one large part: 43 in the matchers' windows, 38 in their recent responses, about 80 in their engines, and 45 in the assembler.
 
 **Scene.** `memory/small_nodes_stay_behind_after_an_overload`.
 
