@@ -28,6 +28,8 @@ pub struct Status {
     /// While the present goes ahead of a backlog: requests that began after this time do not wait for it.
     #[serde(default)]
     pub present_since_ns: Option<i64>,
+    #[serde(default)]
+    pub flow: FlowState,
     pub ledger: Ledger,
     pub storage: StorageStatus,
     #[serde(default)]
@@ -35,6 +37,30 @@ pub struct Status {
     /// The feature level in use, which rises once every node runs a release that has it.
     #[serde(default)]
     pub level: u32,
+}
+
+/// What governs the linking now. Where several hold, it is the first of these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FlowState {
+    /// A backlog's traces are split, for want of memory.
+    Splitting,
+    /// The disks have no room to seal more, so agents keep their backlogs.
+    ShortOfDisk,
+    /// Batches are linked in short steps, and only as traces are stored.
+    ShortOfMemory,
+    /// Most links between nodes are full, so agents keep their backlogs.
+    LinksFull,
+    /// Even the present is behind, and part of it is deferred.
+    Overloaded,
+    /// The present is linked ahead of a backlog.
+    PresentFirst,
+    /// A backlog is linked in order.
+    Behind,
+    /// All agents have fallen silent together, and deadlines wait for them.
+    AgentsCutOff,
+    #[default]
+    Steady,
 }
 
 impl Status {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use reqpath_platform::Pressure;
+use reqpath_records::status::FlowState;
 use reqpath_records::{Name, SECOND_NS, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +108,20 @@ impl Backlog {
 }
 
 impl State {
+    pub fn flow_state(&self) -> FlowState {
+        match () {
+            () if self.must_split() => FlowState::Splitting,
+            () if self.is_short_of_room() => FlowState::ShortOfDisk,
+            () if self.memory_pressure() > Pressure::None => FlowState::ShortOfMemory,
+            () if self.are_links_full() => FlowState::LinksFull,
+            () if self.is_overloaded() => FlowState::Overloaded,
+            () if self.live_window().is_some() => FlowState::PresentFirst,
+            () if self.has_backlog() => FlowState::Behind,
+            () if self.is_fleet_cut_off() => FlowState::AgentsCutOff,
+            () => FlowState::Steady,
+        }
+    }
+
     pub fn live_window(&self) -> Option<LiveWindow> {
         self.last_live_window.filter(|it| Some(it.epoch).max(self.live_epoch) == Some(self.host_partitions.epoch()))
     }

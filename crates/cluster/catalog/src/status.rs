@@ -203,6 +203,7 @@ impl State {
                 .as_ref()
                 .map(|watched| age_ms(now_ns, watched.until_ms.saturating_mul(MILLISECOND_NS))),
             present_since_ns: self.live_window().map(|live_window| live_window.from_ns - ahead_ns),
+            flow: self.flow_state(),
             ledger: Ledger { in_traces: totals.spans, expired: totals.spans_expired, ..self.hosts.forgotten.clone() },
             retention: self.retention_status(members),
             level: self.settings.level(),

@@ -1,5 +1,6 @@
 use reqpath_catalog::{Backlog, Cause, Command, Decision, HostPartition, LEVEL, LiveWindowOrder, SettingsCommand};
 use reqpath_records::SECOND_NS;
+use reqpath_records::status::FlowState;
 
 use crate::rig::Rig;
 
@@ -41,6 +42,7 @@ fn a_live_window_for_a_pipeline_that_loses_ground_is_an_overload_from_its_start_
                 vec![Backlog { cause: Cause::Cluster, is_awaited: true, front_ns, hosts: vec![1] }];
         });
         assert_eq!((rig.state.live_window().is_some(), rig.state.is_overloaded()), (true, is_overloaded));
+        assert_eq!(rig.state.flow_state(), if is_overloaded { FlowState::Overloaded } else { FlowState::PresentFirst });
     }
 }
 

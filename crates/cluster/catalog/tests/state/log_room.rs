@@ -1,5 +1,6 @@
 use reqpath_catalog::Command;
 use reqpath_records::SECOND_NS;
+use reqpath_records::status::FlowState;
 
 use crate::rig::Rig;
 
@@ -39,6 +40,10 @@ fn the_disks_are_short_of_room_only_if_no_two_have_enough() {
             rig.apply(command).unwrap();
         }
         rig.run(200, &[1, 2, 3], |it| it.work.as_mut().unwrap().room_bytes = Some(rooms[it.node.0 as usize - 1]));
-        assert_eq!(rig.state.is_short_of_room(), is_short, "{rooms:?}");
+        assert_eq!(
+            rig.state.flow_state(),
+            if is_short { FlowState::ShortOfDisk } else { FlowState::Steady },
+            "{rooms:?}"
+        );
     }
 }
