@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use reqpath_catalog::{Command, Decision, HostPartition, ProposeError, Rejection};
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Rig, SECOND};
 
@@ -36,6 +36,9 @@ impl Rig {
         let before = captured(self.history.progress());
         strain.await;
         let spans_per_s = (captured(self.history.progress()) - before) / began.elapsed().as_secs();
+        // A step that began on a starved processor takes its whole time.
+        let busy_until = self.cluster.servers.iter().filter_map(|server| server.dials.lock().linking_until).max();
+        sleep_until(busy_until.unwrap_or(began)).await;
         let (mut last_sealed, mut since) = (self.history.progress().0, Instant::now());
         while let (sealed, waiting) = self.history.progress()
             && waiting > 10 * spans_per_s
