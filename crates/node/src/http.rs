@@ -68,7 +68,7 @@ pub async fn serve(mut config: Config, founding: Founding, kubernetes: Option<(A
     let disk = Arc::new(disk);
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: disk.clone() };
     let catalog = Node::open_catalog(&platform, &config);
-    server.find_token = Some(crate::tokens::finder(catalog.clone()));
+    server.tokens = Some(Box::new(crate::tokens::CatalogTokens(catalog.clone())));
     let transfers = Arc::new(Transfers::new(catalog.clone(), &config));
     let front =
         Arc::new(Front { catalog: catalog.clone(), transfers: transfers.clone(), keys, started: OnceLock::new() });

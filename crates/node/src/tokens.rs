@@ -1,9 +1,8 @@
 //! Issues, lists and withdraws named tokens.
 
-use std::sync::Arc;
-
 use axum::http::{HeaderName, StatusCode};
-use reqpath_access::{Caller, FindToken, KeySource, NamedToken, Role, Token};
+use futures::future::BoxFuture;
+use reqpath_access::{Caller, KeySource, NamedToken, NamedTokens, Role, Token};
 use reqpath_catalog::{Catalog, Command, SettingsCommand};
 use serde::{Deserialize, Serialize};
 
@@ -38,11 +37,17 @@ pub struct ListedToken {
     pub is_valid: bool,
 }
 
-pub(crate) fn finder(catalog: Catalog) -> FindToken {
-    Arc::new(move |digest| {
-        catalog.readiness().and(catalog.staleness().map_or(Ok(()), Err))?;
-        Ok(catalog.read(|state| state.settings.tokens.values().find(|token| token.digest == digest).cloned()))
-    })
+pub(crate) struct CatalogTokens(pub Catalog);
+
+impl NamedTokens for CatalogTokens {
+    fn find(&self, digest: &str) -> Result<Option<NamedToken>, String> {
+        self.0.readiness().and(self.0.staleness().map_or(Ok(()), Err))?;
+        Ok(self.0.read(|state| state.settings.tokens.values().find(|token| token.digest == digest).cloned()))
+    }
+
+    fn catch_up(&self) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async { self.0.barrier().await.map_err(|cause| cause.to_string()) })
+    }
 }
 
 fn conflict(cause: impl ToString) -> Refusal {

@@ -1,8 +1,7 @@
 //! Who is behind a request: a role's shared token, a token with a name, or a person for whom a proxy speaks.
 
-use std::sync::Arc;
-
 use axum::http::HeaderMap;
+use futures::future::BoxFuture;
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt};
 use serde::{Deserialize, Serialize};
@@ -25,8 +24,14 @@ pub struct NamedToken {
     pub issuer: String,
 }
 
-/// Finds a token by its digest. An error says that the node cannot know whether it has been withdrawn.
-pub type FindToken = Arc<dyn Fn(&str) -> Result<Option<NamedToken>, String> + Send + Sync>;
+/// A node's list of them. An error says that the node cannot know whether a token has been withdrawn.
+pub trait NamedTokens: Send + Sync {
+    /// By its digest. The list may be a few seconds old.
+    fn find(&self, digest: &str) -> Result<Option<NamedToken>, String>;
+
+    /// Afterwards the list has every withdrawal that came before the call.
+    fn catch_up(&self) -> BoxFuture<'_, Result<(), String>>;
+}
 
 /// A request that needs the operator's role has it as an extension.
 #[derive(Clone, Debug)]
@@ -55,7 +60,11 @@ impl ClientCredentials {
 }
 
 impl Caller {
-    pub(crate) fn of(headers: &HeaderMap, keys: Option<&Keys>, find: Option<&FindToken>) -> Result<Caller, Refusal> {
+    pub(crate) fn of(
+        headers: &HeaderMap,
+        keys: Option<&Keys>,
+        tokens: Option<&dyn NamedTokens>,
+    ) -> Result<Caller, Refusal> {
         let Some(keys) = keys else { return Ok(Caller { role: Role::Operator, token: Token::None, person: None }) };
         let bearer = headers.typed_get::<Authorization<Bearer>>().map(|bearer| bearer.token().to_owned());
         let basic = || Some(headers.typed_get::<Authorization<Basic>>()?.password().trim().to_owned());
@@ -64,8 +73,8 @@ impl Caller {
         if let Some(role) = keys.role_of(&digest) {
             return Ok(Caller { role, token: Token::Shared(digest), person: None });
         }
-        let find = find.filter(|_| token.starts_with(PREFIX)).ok_or(Refusal::NoCredential)?;
-        let named = find(&digest).map_err(|_| Refusal::CutOff)?.filter(|named| keys.accepts(named));
+        let tokens = tokens.filter(|_| token.starts_with(PREFIX)).ok_or(Refusal::NoCredential)?;
+        let named = tokens.find(&digest).map_err(|_| Refusal::CutOff)?.filter(|named| keys.accepts(named));
         let NamedToken { name, role, identity_header, .. } = named.ok_or(Refusal::NoCredential)?;
         let person = identity_header.map(|header| match &Vec::from_iter(headers.get_all(header))[..] {
             // With two, a proxy may have added its own to one that the caller made up.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::Method;
 use axum::http::header::EXPECT;
+use axum::http::{HeaderMap, Method};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use reqpath_platform::{Buffer, Memory};
@@ -20,13 +20,15 @@ use tower::ServiceExt;
 use crate::access_log::Pending;
 use crate::limits::{BODIES_BYTES_MAX, Limits};
 use crate::refusal::Refusal;
-use crate::{AccessLog, Caller, FindToken, Keys, OrderName, Role, browser, otlp};
+use crate::{AccessLog, Caller, Keys, NamedTokens, OrderName, Role, Token, browser, otlp};
 
 const ADDRESS_BYTES_MAX: usize = 8 << 10;
 /// The server stops reading a head soon after this, but not exactly at it.
 pub(crate) const HEAD_BYTES_MAX: usize = 64 << 10;
 const SMALL_BODY_BYTES_MAX: usize = 64 << 10;
 const DISCARD_FOR: Duration = Duration::from_millis(500);
+/// A body that is slow to come must not hold its room for long after its token has ended.
+const TOKEN_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Anyone may see its status, for load balancers. Only a reader gets the body.
 pub const READY_PATH: &str = "/ready";
@@ -41,7 +43,7 @@ pub static REFUSED_REQUESTS: AtomicU64 = AtomicU64::new(0);
 pub struct Gate {
     router: Router,
     keys: Option<Arc<Keys>>,
-    pub(crate) find_token: Option<FindToken>,
+    pub(crate) tokens: Option<Box<dyn NamedTokens>>,
     pub(crate) log: Option<AccessLog>,
     ingest: Limits,
     /// Apart from ingest, so that SDKs cannot starve agents.
@@ -68,7 +70,7 @@ impl Gate {
             strangers: Limits::new(100, 512, 0),
             router,
             keys,
-            find_token: None,
+            tokens: None,
             log: None,
         }
     }
@@ -94,7 +96,7 @@ impl Gate {
         mut request: Request,
         on_role: impl FnOnce(),
     ) -> Response {
-        let caller = Caller::of(request.headers(), self.keys(), self.find_token.as_ref()).inspect(|_| on_role());
+        let caller = self.caller(request.headers()).inspect(|_| on_role());
         let mut logged = None;
         let (mut response, is_refused) = match self.pass(address, caller, &mut request, &mut logged).await {
             Ok(response) => (response, false),
@@ -136,12 +138,46 @@ impl Gate {
         if !is_allowed && !is_probe {
             return Err(caller.err().unwrap_or(Refusal::NeedsRole(needed)));
         }
-        if let (Role::Operator, Ok(caller)) = (needed, caller) {
-            request.extensions_mut().insert(caller);
+        let mut body = std::mem::take(request.body_mut());
+        let room = tokio::select! {
+            biased;
+            room = limits.read(&mut body) => room,
+            () = self.await_end_of_token(request.headers()), if is_allowed => Err(Refusal::NoCredential),
+        };
+        *request.body_mut() = body;
+        let _room = room?;
+        if is_allowed {
+            let caller = self.confirm_caller(request.headers(), needed).await?;
+            if needed == Role::Operator {
+                request.extensions_mut().insert(caller);
+            }
         }
-        let _room = limits.read(request.body_mut()).await?;
         let Ok(response) = self.router.clone().oneshot(std::mem::take(request)).await;
         Ok(if is_allowed { response } else { response.status().into_response() })
+    }
+
+    fn caller(&self, headers: &HeaderMap) -> Result<Caller, Refusal> {
+        Caller::of(headers, self.keys(), self.tokens.as_deref())
+    }
+
+    async fn await_end_of_token(&self, headers: &HeaderMap) {
+        loop {
+            tokio::time::sleep(TOKEN_REVIEW_INTERVAL).await;
+            if matches!(self.caller(headers), Err(Refusal::NoCredential)) {
+                return;
+            }
+        }
+    }
+
+    /// A sender decides when its request is whole, so the credential must hold then. An order also waits for any withdrawal
+    /// that this node has yet to hear of.
+    async fn confirm_caller(&self, headers: &HeaderMap, needed: Role) -> Result<Caller, Refusal> {
+        let mut caller = self.caller(headers)?;
+        if let (Role::Operator, Token::Named(_), Some(tokens)) = (needed, &caller.token, &self.tokens) {
+            tokens.catch_up().await.map_err(|_| Refusal::CutOff)?;
+            caller = self.caller(headers)?;
+        }
+        if caller.may_act_as(needed) { Ok(caller) } else { Err(Refusal::NeedsRole(needed)) }
     }
 
     fn check_source(&self, request: &Request) -> Result<(), Refusal> {

@@ -20,7 +20,7 @@ mod vault;
 
 pub use access_log::{AccessLog, OrderName};
 pub use authority::{Authority, Rotation, is_host};
-pub use callers::{Caller, FindToken, NamedToken, Token};
+pub use callers::{Caller, NamedToken, NamedTokens, Token};
 pub use files::{ClientCredentials, NodeCredentials, Role, line_of};
 pub use gate::{Gate, READY_PATH, REFUSED_REQUESTS, TRANSFER_PATH};
 pub use hash_keys::{KeySource, MachineKeys, machine_hash_key};

@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::gate::HEAD_BYTES_MAX;
-use crate::{AccessLog, FindToken, Gate, Keys, REFUSED_REQUESTS, otlp};
+use crate::{AccessLog, Gate, Keys, NamedTokens, REFUSED_REQUESTS, otlp};
 
 const CONNECTIONS_MAX: u64 = 16_384;
 /// Connections leave at least this many descriptors to files and peers. Strangers at the peer port can take half.
@@ -46,7 +46,7 @@ const SLOW_HEAD: &[u8] =
 pub struct Server {
     listener: TcpListener,
     keys: Option<Arc<Keys>>,
-    pub find_token: Option<FindToken>,
+    pub tokens: Option<Box<dyn NamedTokens>>,
     pub log: Option<AccessLog>,
     pub memory: Memory,
     connections_max: usize,
@@ -59,7 +59,7 @@ impl Server {
         let files_max = rlimit::increase_nofile_limit(2 * CONNECTIONS_MAX)?;
         let connections_max = files_max.saturating_sub(FILES_KEPT_FREE).max(files_max / 2).min(CONNECTIONS_MAX);
         let (memory, connections_max) = (Memory::UNLIMITED, connections_max as usize);
-        Ok(Self { listener, keys, find_token: None, log: None, memory, connections_max })
+        Ok(Self { listener, keys, tokens: None, log: None, memory, connections_max })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -69,7 +69,7 @@ impl Server {
     /// Serves the routes behind a [`Gate`].
     pub async fn serve(mut self, router: Router) -> Infallible {
         let mut gate = Gate::new(router, self.keys);
-        (gate.find_token, gate.log) = (self.find_token, self.log);
+        (gate.tokens, gate.log) = (self.tokens, self.log);
         gate.fit_into(self.memory);
         let (gate, mut connections) = (Arc::new(gate), JoinSet::new());
         let mut places = Places::new(self.connections_max);
