@@ -14,6 +14,7 @@ mod name_files;
 mod node;
 pub mod operator;
 mod tokens;
+mod withdrawals;
 
 pub use config::Config;
 pub use founding::Founding;

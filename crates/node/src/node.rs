@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::backup::Transfers;
 use crate::health::{NodeHealth, Reporter};
-use crate::{Config, membership};
+use crate::{Config, membership, withdrawals};
 
 pub struct Node {
     pub catalog: Catalog,
@@ -75,6 +75,7 @@ impl Node {
             tasks.spawn(owned(catalog.clone().keep_warning_of_unused_store()));
         }
         tasks.spawn(owned(membership::keep_forgetting_departed_nodes(catalog.clone())));
+        tasks.spawn(owned(withdrawals::keep_withdrawn(platform.clone(), catalog.clone())));
         transfers.blobs.get_or_init(|| blobs.clone());
         let mut applied = catalog.applied();
         while catalog.check_restored().is_err() {

@@ -4,10 +4,12 @@ use axum::http::{HeaderName, StatusCode};
 use futures::future::BoxFuture;
 use reqpath_access::{Caller, KeySource, NamedToken, NamedTokens, Role, Token};
 use reqpath_catalog::{Catalog, Command, SettingsCommand};
+use reqpath_platform::LocalMachine;
 use serde::{Deserialize, Serialize};
 
 use crate::http::unavailable;
 use crate::operator::{Outcome, Refusal, commit, require_fifth_level};
+use crate::withdrawals;
 
 const TOKENS_MAX: usize = 1_000;
 const NAME_BYTES_MAX: usize = 128;
@@ -42,7 +44,8 @@ pub(crate) struct CatalogTokens(pub Catalog);
 impl NamedTokens for CatalogTokens {
     fn find(&self, digest: &str) -> Result<Option<NamedToken>, String> {
         self.0.readiness().and(self.0.staleness().map_or(Ok(()), Err))?;
-        Ok(self.0.read(|state| state.settings.tokens.values().find(|token| token.digest == digest).cloned()))
+        let listed = self.0.read(|state| state.settings.tokens.values().find(|token| token.digest == digest).cloned());
+        Ok(listed.filter(|token| !withdrawals::recall(&LocalMachine, &self.0).contains(&token.digest)))
     }
 
     fn catch_up(&self) -> BoxFuture<'_, Result<(), String>> {

@@ -56,7 +56,7 @@ pub use parcels::{Parcel, ParcelCommand, Parcels};
 pub use restore::Restoring;
 pub use retention::{Budget, Kept, Retention, RetentionOrder};
 pub use roster::{ActiveWorker, Bar, HEARTBEAT_INTERVAL, Moment, Node, Roster, Worker};
-pub use settings::{Profile, Settings, SettingsCommand};
+pub use settings::{Profile, Settings, SettingsCommand, WITHDRAWN_TOKENS_MAX};
 pub use state::State;
 pub use status::{DraftStatus, HostAccount, Intake, Lag};
 pub use store::Store;

@@ -20,6 +20,8 @@ use crate::{Budget, Catalog, Command, LEVEL, State, Store};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const REVIEWS_PER_MEASUREMENT: u32 = 30;
+/// As many as a cluster can have at once.
+pub const WITHDRAWN_TOKENS_MAX: usize = 1_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Settings {
@@ -40,6 +42,9 @@ pub struct Settings {
     /// By name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub tokens: BTreeMap<String, NamedToken>,
+    /// From level 6. The digests of the latest tokens that were withdrawn, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn_tokens: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -160,7 +165,11 @@ impl Settings {
             SettingsCommand::RaiseLevel(level) => self.level = self.level.max(level),
             SettingsCommand::LinkLogs(template) => self.logs_link = template,
             SettingsCommand::AddToken(token) => _ = self.tokens.entry(token.name.clone()).or_insert(token),
-            SettingsCommand::WithdrawToken(name) => drop(self.tokens.remove(&name)),
+            SettingsCommand::WithdrawToken(name) => {
+                let withdrawn = self.tokens.remove(&name).filter(|_| self.has_sixth_level());
+                self.withdrawn_tokens.extend(withdrawn.map(|token| token.digest));
+                self.withdrawn_tokens.drain(..self.withdrawn_tokens.len().saturating_sub(WITHDRAWN_TOKENS_MAX));
+            }
             SettingsCommand::Rules(order) => self.rules.obey(order),
             SettingsCommand::Unmonitored { add, remove } => {
                 remove.iter().for_each(|range| _ = self.unmonitored.remove(&range.trunc()));

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::CORRECTION_NS_MAX;
+use crate::takeover::overrides_until;
 use crate::types::{Entry, LogId, Membership};
 use crate::voters::settled_voters;
 
@@ -36,6 +37,9 @@ pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static 
 
     /// Called before the first command after an outage that may have been longer than the entries' times say.
     fn after_unmeasured_outage(&mut self, _at: Applied) {}
+
+    /// Called where an operator's override has cut the log, so that later commands may have been lost.
+    fn after_override(&mut self) {}
 
     /// Fails once the state has moved on to what only a later release understands. The replica then stops following,
     /// says why, and leaves its disk as it is.
@@ -78,6 +82,7 @@ pub(crate) trait Opaque: Any + Send + Sync {
     fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> Result<Bytes, Unreadable>;
     fn before_clocks_change(&mut self, at: Applied);
     fn after_unmeasured_outage(&mut self, at: Applied);
+    fn after_override(&mut self);
     fn encode_with(&self, bookkeeping: &Bookkeeping) -> Vec<u8>;
 }
 
@@ -94,6 +99,10 @@ impl<S: State> Opaque for S {
 
     fn after_unmeasured_outage(&mut self, at: Applied) {
         State::after_unmeasured_outage(self, at);
+    }
+
+    fn after_override(&mut self) {
+        State::after_override(self);
     }
 
     fn encode_with(&self, bookkeeping: &Bookkeeping) -> Vec<u8> {
@@ -172,6 +181,9 @@ impl Image {
     /// Gives a reply for each command in the entry.
     pub fn apply(&mut self, entry: &Entry) -> io::Result<Vec<Bytes>> {
         let (bookkeeping, mut replies) = (&mut self.bookkeeping, Vec::new());
+        if overrides_until(Some(entry.log_id)) > overrides_until(bookkeeping.last) {
+            self.state.after_override();
+        }
         match &entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(batch) => {

@@ -43,9 +43,14 @@ pub enum NotOverridden {
     Unavailable(#[from] Unavailable),
 }
 
+/// How many overrides lie before this entry, or are this entry.
+pub(crate) fn overrides_until(entry: Option<LogId>) -> u64 {
+    entry.map_or(0, |entry| entry.leader_id.term / TERM_LEAP)
+}
+
 /// Whether an override lies before this entry. It ends the wait for the founders for good.
 pub(crate) fn follows_override(entry: Option<LogId>) -> bool {
-    entry.is_some_and(|entry| entry.leader_id.term >= TERM_LEAP)
+    overrides_until(entry) > 0
 }
 
 fn no_data() -> Unavailable {
@@ -69,7 +74,7 @@ fn objection(survey: &Survey, membership: &Membership) -> Option<String> {
 
 impl Node {
     pub fn overrides(&self) -> u64 {
-        self.log.read(|log| log.last()).map_or(0, |last| last.leader_id.term / TERM_LEAP)
+        overrides_until(self.log.read(|log| log.last()))
     }
 
     /// Whether a removed node may give up its log and join again. A majority may not: it was only cut off, and its logs

@@ -44,6 +44,13 @@ impl reqpath_consensus::State for State {
         self.replay(at, |released, state| released.doubt_all(state.now));
     }
 
+    /// Only the nodes that were given up may have heard of a withdrawal.
+    fn after_override(&mut self) {
+        if self.settings.has_sixth_level() {
+            self.settings.tokens.clear();
+        }
+    }
+
     fn check_release(&self) -> Result<(), Unreadable> {
         self.settings.check_level()
     }

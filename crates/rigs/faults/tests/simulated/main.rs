@@ -25,6 +25,7 @@ mod replay;
 mod sdks;
 mod sites;
 mod snapshots;
+mod tokens;
 mod traps;
 mod write_off;
 mod zones;
