@@ -139,6 +139,9 @@ fn write_files(args: &Args) -> Result<()> {
     }
     let nodes = addresses(&authority)?;
     check_ports(&nodes)?;
+    authority.witnesses = witnesses(args, &nodes, &authority.witnesses);
+    let is_witness = |node: &Address| authority.witnesses.contains(&node.with_port_offset(0));
+    ensure!(!nodes.iter().all(is_witness), "a witness holds no data, so name the other hosts too");
     let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.with_context(|| format!("cannot create {}", dir.display()))?;
     authority.save(&path)?;
@@ -146,10 +149,11 @@ fn write_files(args: &Args) -> Result<()> {
     for (number, node) in (1..).zip(&nodes).filter(|(number, _)| !node_file(dir, *number, "toml").exists()) {
         let file = node_file(dir, number, "toml");
         let config = configure(number, node, &nodes[..authority.founders], args.data.as_deref());
-        let witness = args.witness.as_ref() == Some(node);
+        let witness = is_witness(node);
         Config { origin: authority.origin, witness, ..config }.save(&file)?;
-        if known > 0 && number > 1 && !witness {
-            copy_blobs_table(&node_file(dir, number - 1, "toml"), &file)?;
+        let earlier = (1..number).zip(&nodes).rfind(|(_, node)| !is_witness(node));
+        if let Some((earlier, _)) = earlier.filter(|_| known > 0 && !witness) {
+            copy_blobs_table(&node_file(dir, earlier, "toml"), &file)?;
         }
     }
     if is_new {
@@ -167,7 +171,7 @@ fn write_files(args: &Args) -> Result<()> {
     }
     let has_new_founders = args.only && set_founders(args, &nodes, authority.founders)?;
     let lists_more_nodes = !args.only && list_later_nodes(dir, &nodes[authority.founders..])?;
-    explain(dir, &nodes, known)?;
+    explain(dir, &nodes, known, is_witness)?;
     if has_new_founders {
         print_line("\nThe `founders` have changed. Copy each of these hosts' node-N.toml to its machine.")?;
     }
@@ -184,6 +188,18 @@ fn write_files(args: &Args) -> Result<()> {
         )?;
     }
     Ok(())
+}
+
+/// A node's file decides. For one that is missing, the order does, or else what it said last.
+fn witnesses(args: &Args, nodes: &[Address], known: &[String]) -> Vec<String> {
+    let is_witness =
+        |&(number, node): &(u16, &Address)| match std::fs::read_to_string(node_file(&args.dir, number, "toml")) {
+            Ok(text) => text
+                .parse::<toml_edit::DocumentMut>()
+                .is_ok_and(|it| it.get("witness").and_then(|it| it.as_bool()) == Some(true)),
+            Err(_) => args.witness.as_ref() == Some(node) || known.contains(&node.with_port_offset(0)),
+        };
+    (1..).zip(nodes).filter(is_witness).map(|(_, node)| node.with_port_offset(0)).collect()
 }
 
 /// Node 1's disk may go back to a time when it was alone, and only the later nodes can then tell it so. Says if its
@@ -308,7 +324,7 @@ pub fn write_credentials(dir: &Path, authority: &Authority, is_wanted: impl Fn(&
         .with_context(|| format!("cannot write {}", certificates.display()))
 }
 
-fn explain(dir: &Path, nodes: &[Address], known: usize) -> Result<()> {
+fn explain(dir: &Path, nodes: &[Address], known: usize, is_witness: impl Fn(&Address) -> bool) -> Result<()> {
     let dir = dir.display();
     if nodes.len() == known {
         return print_line(format!("Every host is in {dir} already. Any of their files that were missing are back."));
@@ -321,7 +337,8 @@ fn explain(dir: &Path, nodes: &[Address], known: usize) -> Result<()> {
             node.with_port_offset(0)
         ))?;
     }
-    let urls: Vec<_> = nodes.iter().map(|node| format!("https://{}", node.with_port_offset(0))).collect();
+    let holders = nodes.iter().filter(|node| !is_witness(node));
+    let urls = Vec::from_iter(holders.map(|node| format!("https://{}", node.with_port_offset(0))));
     if known == 0 {
         print_line(format!(
             "\nOnce all of them run, found the cluster. A node 1 that runs from {dir} itself does so unasked.\n\n  \

@@ -136,7 +136,6 @@ async fn await_admission(catalog: &Catalog, config: &Config, profile: &mut Profi
         return Ok(());
     }
     let id = catalog.id();
-    ensure!(catalog.has_fifth_level(), "a witness can join only after `reqpath cluster finish-upgrade`");
     let has_copies = catalog.read(|state| state.blobs.bytes_by_node().get(&id).is_some_and(|&bytes| bytes > 0));
     ensure!(!has_copies, "this node holds data, so it cannot be a witness. Remove it, and add it with an empty folder");
     while catalog.propose(Command::Settings(SettingsCommand::Introduce(id, profile.clone()))).await.is_err() {

@@ -10,7 +10,7 @@ use reqpath_records::status::Ledger;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS, files};
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, eventually, run};
+use crate::support::{Cluster, eventually, run, start_node};
 
 const CENTURY: std::time::Duration = std::time::Duration::from_hours(100 * 365 * 24);
 
@@ -56,6 +56,20 @@ fn the_fourth_releases_backup_gives_back_its_traces_and_its_pending_spans() {
     let (mut cluster, fixture) = unpack("tests/data/backup-1");
     cluster.start_with(&["--restore", "backups"]);
     check_whole(&cluster, &fixture, 50);
+}
+
+/// Its release knew no witnesses, and the cluster is at its level until the restore is over.
+#[test]
+fn the_fourth_releases_backup_is_restored_beside_a_witness() {
+    let (cluster, _) = unpack("tests/data/backup-1");
+    let (dir, [first, second, witness]) =
+        (cluster.dir(), [0, 1, 2].map(|it| format!("127.0.0.1:{}", cluster.port + it)));
+    run(dir, &format!("init {first}/east,{second}/west --witness {witness} --dir .")).unwrap();
+    std::fs::remove_file(dir.join("node-1.found")).unwrap();
+    let _nodes = [1, 2, 3].map(|number| start_node(dir, number));
+    let ask = |what| run(dir, &format!("{what} --credentials operator.credentials --from https://{first}"));
+    eventually(|| ask("cluster restore backups"));
+    eventually(|| ask("cluster finish-upgrade"));
 }
 
 /// Its nodes cannot run beside this release's, so nothing waits for the upgrade to be finished.

@@ -107,6 +107,19 @@ fn a_file_with_other_line_ends_is_not_said_to_have_changed() {
 }
 
 #[test]
+fn a_witness_stays_one_and_is_no_model_for_later_nodes_or_a_target_for_agents() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = |number: u16| folder.path().join(format!("node-{number}.toml"));
+    let (text, reserve) = (|number| std::fs::read_to_string(file(number)).unwrap(), "reserve_bytes = 7");
+    let told = run(folder.path(), "init a.invalid --witness w.invalid --dir .").unwrap();
+    assert!(told.contains("--to https://a.invalid:7700\n"), "{told}");
+    std::fs::write(file(1), text(1).replace("reserve_bytes = ", reserve)).unwrap();
+    std::fs::remove_file(file(2)).unwrap();
+    run(folder.path(), "init b.invalid --dir .").unwrap();
+    assert!(text(2).contains("witness = true") && text(3).contains(reserve), "{}{}", text(2), text(3));
+}
+
+#[test]
 fn a_node_with_a_name_listens_in_both_families() {
     assert_eq!(first_file(&["a.invalid"]).matches("[::]:").count(), 2, "it listens only on IPv4");
 }

@@ -19,6 +19,9 @@ pub struct Authority {
     pub nodes: Vec<String>,
     /// How many of them the cluster started with.
     pub founders: usize,
+    /// Those of them that only vote. Earlier releases listed none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<String>,
     /// For their files. Earlier releases drew none.
     pub origin: Option<u32>,
     /// It outlasts every generation, so that stored ids are still found. Earlier releases drew none.
@@ -93,6 +96,7 @@ impl Authority {
         Ok(Self {
             nodes: Vec::new(),
             founders: 0,
+            witnesses: Vec::new(),
             origin,
             hash_key,
             aliases: Vec::new(),
