@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reqpath_blobs::{Peer, Registry, lacks_takers};
+use reqpath_blobs::{COPIES, Peer, Registry, lacks_takers};
 use reqpath_catalog::{Catalog, Command, ProposeError, State};
 use reqpath_platform::NodeId;
 
@@ -54,6 +54,9 @@ pub(crate) fn obstacle_to_draining(catalog: &Catalog, node: NodeId) -> Option<St
                 format!("Too few nodes can take its copies. Add one, or start or remove those that are down: {down}.")
             }
         });
+    }
+    if catalog.copies_that_fit() < COPIES {
+        return Some("The other nodes' disks cannot hold all copies. Add a node, or lower the disk budget.".into());
     }
     let is_full = |peer: &Peer| catalog.read(|state| state.settings.profile(peer.id).is_some_and(|it| it.is_full));
     let full = ids(&peers, &is_full);

@@ -197,9 +197,7 @@ impl Blobs {
     }
 
     pub async fn space(&self) -> io::Result<DiskSpace> {
-        let (available_bytes, total_bytes) = self.node.local_store.space(Claim::Usual).await?;
-        let blob_bytes = self.node.local_store.copies.lock().values().map(|copy| copy.file_bytes).sum();
-        Ok(DiskSpace { total_bytes, available_bytes, blob_bytes })
+        self.node.local_store.disk_space().await
     }
 
     /// Running counts since this node started, such as `damaged_copies` and `repaired_bytes`.

@@ -34,4 +34,5 @@ pub use leases::{LEASE_TERM, LeaseStep};
 pub use local_store::Claim;
 pub use registry::{Peer, Registry};
 pub use series::{Part, Series};
-pub use table::{AdmitError, BlobCommand, BlobTable, COPIES, lacks_takers};
+pub use table::{AdmitError, BlobCommand, BlobTable, COPIES, QUORUM, lacks_takers};
+pub use upkeep::SPARED_PARTS;

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::BlobId;
 use crate::ask::time_limit;
 use crate::format::{self, BlobFile};
+use crate::{BlobId, DiskSpace};
 
 const FOLDER: &str = "blobs";
 /// Without room for its log, a node could not even apply the releases that would free its disk.
@@ -110,6 +110,13 @@ impl LocalStore {
             Claim::Freeing => reserve_bytes / 2,
         };
         Ok((free.saturating_sub(kept_bytes), total))
+    }
+
+    /// It adds up all copies, so it is not for every write.
+    pub async fn disk_space(&self) -> io::Result<DiskSpace> {
+        let (available_bytes, total_bytes) = self.space(Claim::Usual).await?;
+        let blob_bytes = self.copies.lock().values().map(|copy| copy.file_bytes).sum();
+        Ok(DiskSpace { total_bytes, available_bytes, blob_bytes })
     }
 
     /// Must run to its end, or the file would be unknown until the next start.

@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::placement::{Placement, SET_OF_SERIES, count_zones, set_in_turn};
 use crate::protocol::Request;
 use crate::series::{NOT_REBUILT, Outline, Part, Series};
-use crate::table::{COPIES, NUMBERS_PER_GENERATION, QUORUM, is_each_a_holder};
+use crate::table::{NUMBERS_PER_GENERATION, QUORUM, is_each_a_holder};
 use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, NewBlob, Peer};
 
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -150,7 +150,8 @@ impl Node {
         }
         let peers = self.placement(file.id);
         let needed = peers.len().clamp(1, QUORUM);
-        let wanted = peers.iter().filter(|peer| peer.takes_copies()).count().clamp(needed, COPIES);
+        let most = self.registry.copies_that_fit();
+        let wanted = peers.iter().filter(|peer| peer.takes_copies()).count().clamp(needed, most);
         let zones_needed = count_zones(peers.iter().filter(|peer| peer.takes_copies())).min(needed);
         let store = |peer| self.store_on(class, claim, peer, &file, outline.as_ref()).boxed();
         let mut hedge = self.hedge(&self.put_budgets[class as usize], &peers, (PATIENCE, file.bytes()), store);
@@ -184,7 +185,7 @@ impl Node {
         if outcome.is_some_and(|outcome| quorum.send(outcome).is_ok()) {
             // A draining node gets only a last copy, so that no blob depends on it.
             let takes_last = |peer: &&Peer| peer.takes_copies() || peer.up && is_each_a_holder(&peers);
-            let wanted = peers.iter().filter(takes_last).count().clamp(wanted, COPIES);
+            let wanted = peers.iter().filter(takes_last).count().clamp(wanted, most);
             hedge.untried.retain(|&id| peers.iter().filter(takes_last).any(|peer| peer.id == id));
             (hedge.patience, hedge.budget) = (hedge.patience + LAST_COPY_PATIENCE, &self.last_copy_budget);
             for _ in copies.len()..wanted {
@@ -323,7 +324,13 @@ impl Node {
 
 /// `spare` is how many of the nodes a put can do without.
 fn refusal(failures: Vec<(NodeId, String)>, spare: usize) -> BlobError {
-    let is_full = failures.iter().filter(|(_, cause)| cause.contains(FULL)).count() > spare;
+    let full = failures.iter().filter(|(_, cause)| cause.contains(FULL)).count();
     let message = format!("cannot store a blob: {}", describe(failures));
-    if is_full { BlobError::Full(message) } else { BlobError::Unavailable(message) }
+    match full {
+        0 => BlobError::Unavailable(message),
+        _ if full > spare => BlobError::Full(message),
+        _ => {
+            BlobError::Unavailable(format!("{message}. Add room, or lower the budget with `reqpath cluster retention`"))
+        }
+    }
 }

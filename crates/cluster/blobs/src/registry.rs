@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use reqpath_platform::NodeId;
 use reqpath_records::Name;
 
-use crate::{BlobCommand, BlobTable};
+use crate::{BlobCommand, BlobTable, COPIES};
 
 /// A member of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +42,11 @@ pub trait Registry: Send + Sync + 'static {
     /// Whether the catalog would admit a blob that only these nodes hold, as far as this node has followed it.
     fn are_enough_copies(&self, _copies: &[NodeId]) -> bool {
         true
+    }
+
+    /// Fewer than all while the disks that are left in an outage have no room for them.
+    fn copies_that_fit(&self) -> usize {
+        COPIES
     }
 
     /// Whether every node that works could read a blob from the store in this node's file.

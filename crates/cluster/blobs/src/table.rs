@@ -1,7 +1,7 @@
 //! The catalog's list of blobs and their holders: a pure state machine.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use reqpath_platform::NodeId;
 use reqpath_records::status::StorageStatus;
@@ -15,7 +15,7 @@ use crate::{BUCKET, BlobId, NewBlob, Peer};
 
 pub const COPIES: usize = 3;
 /// The copies that are synced before a blob is admitted.
-pub(crate) const QUORUM: usize = 2;
+pub const QUORUM: usize = 2;
 /// Bounds the bitmap of admitted numbers. A writer moves to a new generation long before this.
 pub(crate) const NUMBERS_PER_GENERATION: u32 = 1 << 20;
 const OPEN_GENERATIONS_MAX: usize = 3;
@@ -248,9 +248,10 @@ impl BlobTable {
     }
 
     /// What all copies take of some blobs that have `bytes` together. The table cannot tell which blobs are meant, so it
-    /// takes those with the fewest copies. A blob with a quorum is about to have as many as others, up to `copies_max`.
-    pub fn bytes_held(&self, bytes: u64, copies_max: usize) -> u64 {
-        let copies = self.blobs.groups().map(|(copies, _)| copies.holders.len()).fold(1, usize::max).min(copies_max);
+    /// takes those with the fewest copies. A blob with a quorum is about to have as many as others, within `bounds`.
+    pub fn bytes_held(&self, bytes: u64, bounds: RangeInclusive<usize>) -> u64 {
+        let most = self.blobs.groups().map(|(copies, _)| copies.holders.len()).fold(*bounds.start(), usize::max);
+        let copies = most.min(*bounds.end());
         let single = self.blobs.groups().filter(|(copies, _)| copies.holders.len() < QUORUM);
         let single_bytes = single.map(|(_, sum)| sum.bytes).sum::<u64>().min(bytes);
         single_bytes + (bytes - single_bytes) * copies as u64

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use reqpath_blobs::BlobId;
+use reqpath_blobs::{BlobId, COPIES};
 use reqpath_consensus::Member;
 use reqpath_segments::Due;
 
@@ -82,7 +82,10 @@ impl State {
     /// The budget, divided by as many copies as the blobs really have.
     pub(crate) fn budget_of_one_copy(&self, members: &[Member]) -> u64 {
         let (budget, bytes) = (self.kept(members).bytes, self.budgeted_bytes());
-        let held_bytes = self.blobs.bytes_held(bytes, self.settings.copies(members));
+        // Third copies that an outage leaves out must keep their room, or the traces would grow into it.
+        let is_outage = self.settings.holders(members).count() > COPIES && self.misses_a_holder(members);
+        let copies = if is_outage { COPIES } else { 1 }..=self.settings.copies(members);
+        let held_bytes = self.blobs.bytes_held(bytes, copies);
         (u128::from(budget) * u128::from(bytes)).checked_div(held_bytes.into()).map_or(budget, |bytes| bytes as u64)
     }
 }

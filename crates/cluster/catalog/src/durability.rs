@@ -4,9 +4,11 @@
 //! A writer cannot judge that. If its calls to the other site fail, it may be in the site that is about to be given up, and
 //! its commands still reach the leader through a witness. Only the leader's side hears from the log that the other is out.
 
-use reqpath_blobs::{AdmitError, BlobCommand, NewBlob};
+use reqpath_blobs::{AdmitError, BlobCommand, COPIES, NewBlob, QUORUM};
+use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
 
+use crate::room::Disks;
 use crate::{Command, Node, ParcelCommand, Seal, State};
 
 impl Command {
@@ -53,6 +55,26 @@ impl State {
         let live = holders.filter(|(_, node)| node.is_alive(self.now));
         let (inside, outside): (Vec<_>, Vec<_>) = live.partition(|&(&id, _)| self.settings.zone(id) == zone);
         outside.is_empty() || !inside.is_empty() && !outside.into_iter().any(|(&id, node)| self.takes_copies(id, node))
+    }
+
+    /// How many copies a blob should get. The budget counts the disks of nodes that are down or draining, so that an outage
+    /// deletes nothing. If the rest cannot hold three copies of everything, third copies would take the room of new spans.
+    pub fn copies_that_fit(&self, members: &[Member]) -> usize {
+        let holders = self.settings.holders(members).map(|member| member.id);
+        let takers = Vec::from_iter(holders.filter(|&id| !self.is_away(id)));
+        if takers.len() < COPIES || !self.misses_a_holder(members) {
+            return COPIES;
+        }
+        let disks = Disks::new(takers.iter().map(|&id| self.settings.profile(id)?.capacity_bytes));
+        if disks.is_none_or(|disks| disks.hold_all_copies_of(self.blobs.bytes_on_nodes())) { COPIES } else { QUORUM }
+    }
+
+    pub(crate) fn misses_a_holder(&self, members: &[Member]) -> bool {
+        self.settings.holders(members).any(|member| self.is_away(member.id))
+    }
+
+    fn is_away(&self, id: NodeId) -> bool {
+        self.roster.nodes().get(&id).is_some_and(|node| node.draining || !node.is_alive(self.now))
     }
 
     /// A node that names no zone fails alone, and so does an S3-compatible store.

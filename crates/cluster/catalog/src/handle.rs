@@ -154,6 +154,11 @@ impl Registry for Catalog {
         self.read(|state| state.are_enough_copies(copies))
     }
 
+    fn copies_that_fit(&self) -> usize {
+        let members = self.members();
+        self.read(|state| state.copies_that_fit(&members))
+    }
+
     fn is_restored(&self) -> bool {
         self.read(State::is_restored)
     }

@@ -1,6 +1,6 @@
 //! What the nodes' disks offer, and the default budget that follows.
 
-use reqpath_blobs::COPIES;
+use reqpath_blobs::{COPIES, SPARED_PARTS};
 
 /// What each member's disk offers to blobs, largest first. Its measures are of one copy of the traces.
 pub(crate) struct Disks(Vec<u64>);
@@ -47,6 +47,11 @@ impl Disks {
     /// What fits with all its copies, as a drain needs. No disk takes two of them, however large it is.
     fn drainable(&self) -> u64 {
         (1..copies_among(self.0.len())).map(|disks| self.pooled_without_largest(disks)).fold(self.pooled(), u64::min)
+    }
+
+    /// Whether this much fits with all its copies, and leaves new blobs some room. That is more than a budget may take.
+    pub fn hold_all_copies_of(&self, bytes: u64) -> bool {
+        bytes <= self.drainable() - self.drainable() / SPARED_PARTS
     }
 
     /// `granted_bytes` is the default budget of one copy. It holds unless the disks together, and the largest alone,

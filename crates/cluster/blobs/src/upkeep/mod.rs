@@ -22,6 +22,9 @@ use crate::local_store::Claim;
 use crate::node::Node;
 use crate::put::Until;
 
+/// Repair leaves one part in so many of a disk's room to new blobs.
+pub const SPARED_PARTS: u64 = 20;
+
 const TICK: Duration = Duration::from_secs(1);
 /// For readers that chose a blob just before its release.
 const REMOVAL_GRACE: Duration = Duration::from_secs(5);

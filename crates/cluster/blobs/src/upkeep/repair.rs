@@ -13,10 +13,10 @@ use tokio::time::{Instant, sleep};
 
 use super::errands::Errands;
 use super::walk::{Ages, Step, Walk};
-use super::{TICK, throttle};
+use super::{SPARED_PARTS, TICK, throttle};
 use crate::ask::time_limit;
 use crate::entries::{Copies, Entry};
-use crate::local_store::{Claim, CopyState};
+use crate::local_store::{Claim, CopyState, FULL};
 use crate::node::Node;
 use crate::placement::{Placement, count_zones};
 use crate::table::{COPIES, copies_wanted, is_each_a_holder, zones_wanted};
@@ -50,18 +50,20 @@ pub(super) async fn run(node: Arc<Node>) {
     let (mut wanted_for, mut failed_ago) = (Ages::default(), Ages::default());
     loop {
         let (planned, peers) = (Instant::now(), node.registry.peers());
+        let wanted = copies_wanted(&peers).min(node.registry.copies_that_fit());
         let (step, mut jobs) = node.table(|table| {
             let share_percent = if is_filling { FILLING_PERCENTS.end } else { FILLING_PERCENTS.start };
             is_filling = holds_less_than(share_percent, &node, table, &peers);
-            plan(&node, table, &mut walk, &peers, is_filling)
+            plan(&node, table, &mut walk, (&peers, wanted), is_filling)
         });
         wanted_for.update(step.ranges(), jobs.iter().map(|job| job.id));
         failed_ago.0.retain(|_, failed| failed.elapsed() < RETRY_WAIT);
         jobs.retain(|job| wanted_for.of(job.id) >= job.wait && !failed_ago.0.contains_key(&job.id));
         jobs.sort_unstable();
 
+        let spared_bytes = if jobs.is_empty() { 0 } else { spared_bytes(&errands).await };
         for job in jobs.into_iter().take_while(|_| planned.elapsed() < TICK) {
-            if let Err(cause) = carry_out(&node, &errands, &job).await {
+            if let Err(cause) = carry_out(&node, &errands, &job, spared_bytes).await {
                 tracing::debug!(blob = %job.id, cause, "a repair failed");
                 node.count("failed_repairs", 1);
                 failed_ago.0.insert(job.id, Instant::now());
@@ -71,13 +73,23 @@ pub(super) async fn run(node: Arc<Node>) {
     }
 }
 
-async fn carry_out(node: &Node, errands: &Errands, job: &Job) -> Result<(), String> {
+async fn spared_bytes(errands: &Errands) -> u64 {
+    let measure = async |node: Arc<Node>| node.local_store.disk_space().await.map_err(|cause| cause.to_string());
+    errands
+        .run(time_limit(0), measure)
+        .await
+        .map_or(0, |space| (space.available_bytes + space.blob_bytes) / SPARED_PARTS)
+}
+
+async fn carry_out(node: &Node, errands: &Errands, job: &Job, spared_bytes: u64) -> Result<(), String> {
     let (began, &Job { id, bytes, is_move, .. }) = (Instant::now(), job);
     let copy = async move |node: Arc<Node>| {
-        // A smaller disk must keep its room for new blobs.
-        if is_move && !node.local_store.space(Claim::Usual).await.is_ok_and(|(available, total)| available > total / 4)
-        {
+        // New blobs come first. A copy that replaces a damaged one takes no more room.
+        let (available, total) = node.local_store.space(Claim::Usual).await.map_err(|cause| cause.to_string())?;
+        if is_move && available <= total / 4 {
             return Ok(0);
+        } else if available < bytes + spared_bytes && !node.local_store.is_damaged(id) {
+            return Err(FULL.into());
         }
         node.copy_here(Class::Bulk, Claim::Usual, id, bytes).await.map(|()| bytes)
     };
@@ -91,8 +103,13 @@ async fn carry_out(node: &Node, errands: &Errands, job: &Job) -> Result<(), Stri
     Ok(())
 }
 
-fn plan(node: &Node, table: &BlobTable, walk: &mut Walk, peers: &[Peer], is_filling: bool) -> (Step, Vec<Job>) {
-    let wanted = copies_wanted(peers);
+fn plan(
+    node: &Node,
+    table: &BlobTable,
+    walk: &mut Walk,
+    (peers, wanted): (&[Peer], usize),
+    is_filling: bool,
+) -> (Step, Vec<Job>) {
     let is_candidate = peers.iter().any(|peer| peer.id == node.id && peer.takes_copies());
     let (placement, copies) = (Placement::new(peers), node.local_store.copies.lock());
     let zones = count_zones(peers.iter().filter(|peer| peer.takes_copies())).min(COPIES);

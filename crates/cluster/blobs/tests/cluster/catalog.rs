@@ -23,6 +23,8 @@ pub struct Catalog {
     pub stragglers: Vec<BlobCommand>,
     pub entries: u64,
     pub is_behind: bool,
+    /// For third copies.
+    pub lacks_room: bool,
 }
 
 pub struct Replica {
@@ -79,6 +81,10 @@ impl Registry for Replica {
 
     fn peers(&self) -> Vec<Peer> {
         self.catalog.lock().peers.clone()
+    }
+
+    fn copies_that_fit(&self) -> usize {
+        if self.catalog.lock().lacks_room { 2 } else { 3 }
     }
 
     fn is_behind(&self) -> bool {

@@ -331,3 +331,20 @@ fn blobs_that_one_site_alone_has_are_short_of_copies_until_the_other_has_fetched
         assert!(!catalog.table.is_drained(NodeId(last_in_site as u64), &catalog.peers));
     });
 }
+
+#[test]
+fn neither_puts_nor_repair_make_third_copies_that_would_not_fit() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 4).await;
+        let old = fill(&cluster, 12, 100).await;
+        wait(5).await;
+        cluster.take_down(3);
+        cluster.catalog.lock().lacks_room = true;
+        let new = cluster.commit(0, &content(99, 100)).await;
+        wait(200).await;
+        assert_eq!((cluster.files(new).len(), cluster.counter("repaired_bytes")), (2, 0));
+        cluster.catalog.lock().lacks_room = false;
+        wait(200).await;
+        assert!(old.iter().map(|it| it.0).chain([new]).all(|id| (0..3).all(|node| cluster.files(id).contains(&node))));
+    });
+}

@@ -122,7 +122,7 @@ fn only_real_copies_count() {
     let mut rig = with_disks(&[600; 3]);
     rig.hold(1000, &[BUCKET]);
     rig.hold(10, &[1, 2, 3].map(NodeId));
-    assert_eq!(rig.state.blobs.bytes_held(1010, 3), 1030);
+    assert_eq!(rig.state.blobs.bytes_held(1010, 1..=3), 1030);
 }
 
 #[test]
@@ -283,4 +283,19 @@ fn parcels_keep_to_their_tenth_beside_a_node_that_would_delete_segments_for_them
     assert_eq!(rig.shares_after(three_copies_of(1000)), (900, 0));
     rig.apply(Command::Settings(SettingsCommand::Introduce(NodeId(3), old))).unwrap();
     assert_eq!(rig.shares_after(three_copies_of(1000)), (900, 10));
+}
+
+#[test]
+fn an_outage_leaves_out_third_copies_that_do_not_fit_and_keeps_their_room() {
+    let (mut rig, all) = (with_disks(&[1000; 6]), members(&[1, 2, 3, 4, 5, 6]));
+    (1..=6).for_each(|node| rig.join(node, 0));
+    rig.copies = vec![NodeId(1), NodeId(2)];
+    let blob = NewBlob { bytes: 900, ..rig.blob() };
+    rig.apply(Command::Parcels(ParcelCommand::Add(blob, Parcel::default()))).unwrap();
+    rig.run(2000, &[1, 2, 3], |_| {});
+    assert_eq!((rig.state.copies_that_fit(&all), rig.state.allowance(&all).parcel_bytes_min()), (3, 100));
+    rig.hold(100, &[NodeId(1), NodeId(2)]);
+    assert_eq!((rig.state.copies_that_fit(&all), rig.state.allowance(&all).parcel_bytes_min()), (2, 100));
+    rig.run(200, &[1, 2, 3, 4], |_| {});
+    assert_eq!(rig.state.copies_that_fit(&all), 3);
 }
