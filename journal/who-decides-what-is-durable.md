@@ -21,6 +21,9 @@ Once a site goes on alone, what it acknowledges is only there. If that site is t
 The status counts those blobs as short of copies from the start. While the other site is down, nothing can avoid that and still go on.
 In a mere cut, the witness could pass copies on to it. I did not build that: all blobs would cross the link of a small machine, and that link then carries the only majority of the catalog.
 
+It need not cost older traces, though. A merge in the lone site would move hours of them there, so the catalog refuses one whose inputs the other site holds. Only the few merges that reach back across the cut wait.
+Thinning and splitting go on, since retention cannot wait.
+
 ## Figures
 
 Simulated seeds from 200,000,000, which cut a link and then lose a site. The longest wait for an acknowledgement includes that loss and its election.

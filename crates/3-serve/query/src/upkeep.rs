@@ -65,7 +65,9 @@ impl Agenda {
         let is_own = |job: &Job| {
             let due = self.0[&job.inputs[0].blob];
             let owner = pick(job.inputs[0].first_sequence, (now - due.since).as_secs() / TURN.as_secs(), peers.len());
-            let is_deferred = job.action == Action::Merge && has_backlog && now - due.since < DEFERRED_MAX;
+            let awaits_zone = || node.catalog.read(|state| state.must_merge_wait(job.inputs.iter().map(|it| it.blob)));
+            let is_deferred =
+                job.action == Action::Merge && (has_backlog && now - due.since < DEFERRED_MAX || awaits_zone());
             !is_deferred && due.retry_at <= now && owner.is_some_and(|owner| peers[owner].id == node.catalog.node_id())
         };
         jobs.into_iter().filter(is_own).collect()

@@ -92,6 +92,9 @@ impl Receiver {
             // A job that fails, as for a lost parcel, does not hold up the others.
             outcome = outcome.and(match job {
                 _ if owner != Some(self.catalog.id()) => Ok(()),
+                Job::Merge(inputs) if self.catalog.read(|it| it.must_merge_wait(inputs.iter().map(|it| it.blob))) => {
+                    Ok(())
+                }
                 Job::Merge(inputs) => self.merge(inputs, version).await,
                 Job::Trim { input, until_ns } if version == Version::Dated => self.trim(input, until_ns).await,
                 Job::Trim { .. } => Ok(()),

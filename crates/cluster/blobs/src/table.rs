@@ -73,7 +73,7 @@ pub enum AdmitError {
     #[error("a node that holds the blob has left the cluster")]
     HolderGone,
     /// From level 6.
-    #[error("the blob's copies are all in one zone, though another is up")]
+    #[error("the blob's copies are all in one zone, though another is up or holds what it replaces")]
     OneZone,
 }
 

@@ -4,9 +4,10 @@
 //! A writer cannot judge that. If its calls to the other site fail, it may be in the site that is about to be given up, and
 //! its commands still reach the leader through a witness. Only the leader's side hears from the log that the other is out.
 
-use reqpath_blobs::{AdmitError, BlobCommand, COPIES, NewBlob, QUORUM};
+use reqpath_blobs::{AdmitError, BlobCommand, BlobId, COPIES, NewBlob, QUORUM};
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
+use reqpath_segments::SegmentCommand;
 
 use crate::room::Disks;
 use crate::{Command, Node, ParcelCommand, Seal, State};
@@ -42,19 +43,50 @@ impl Command {
             | Command::Released(_) => Vec::new(),
         }
     }
+
+    /// Its inputs and its output, if it is a merge. Retention's other rewrites cannot wait.
+    fn merge(&self) -> Option<(&[BlobId], &NewBlob)> {
+        match self {
+            Command::Segments(SegmentCommand {
+                inputs, output: Some((output, _)), thinned: false, rest: None, ..
+            })
+            | Command::Parcels(ParcelCommand::Merge { inputs, output, .. }) => Some((inputs, output)),
+            _ => None,
+        }
+    }
 }
 
 impl State {
+    /// Whether a merge of these blobs should wait for a zone that is out. It would leave in one zone what two have held, and
+    /// the loss of that one would then cost far more than it took in alone.
+    pub fn must_merge_wait(&self, inputs: impl IntoIterator<Item = BlobId>) -> bool {
+        let takers = self.live_holders().filter(|&(id, node)| self.takes_copies(id, node));
+        self.would_confine(inputs, &Vec::from_iter(takers.map(|(id, _)| id)))
+    }
+
+    fn would_confine(&self, inputs: impl IntoIterator<Item = BlobId>, copies: &[NodeId]) -> bool {
+        let Some(&first) = copies.first().filter(|_| !self.are_spread(copies)) else { return false };
+        let stays_elsewhere = |holder: NodeId| {
+            self.settings.zone(holder) != self.settings.zone(first)
+                && self.roster.nodes().get(&holder).is_some_and(|node| !node.draining)
+        };
+        inputs.into_iter().flat_map(|input| self.blobs.holders(input)).any(stays_elsewhere)
+    }
+
+    fn live_holders(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        let nodes = self.roster.nodes().iter().map(|(&id, node)| (id, node));
+        nodes.filter(|&(id, node)| node.is_alive(self.now) && !self.settings.is_witness(id))
+    }
+
     /// Whether a new blob may rest on these nodes alone.
     pub fn are_enough_copies(&self, copies: &[NodeId]) -> bool {
         if self.are_spread(copies) {
             return true;
         }
         let zone = copies.first().and_then(|&node| self.settings.zone(node));
-        let holders = self.roster.nodes().iter().filter(|&(&id, _)| !self.settings.is_witness(id));
-        let live = holders.filter(|(_, node)| node.is_alive(self.now));
-        let (inside, outside): (Vec<_>, Vec<_>) = live.partition(|&(&id, _)| self.settings.zone(id) == zone);
-        outside.is_empty() || !inside.is_empty() && !outside.into_iter().any(|(&id, node)| self.takes_copies(id, node))
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            self.live_holders().partition(|&(id, _)| self.settings.zone(id) == zone);
+        outside.is_empty() || !inside.is_empty() && !outside.into_iter().any(|(id, node)| self.takes_copies(id, node))
     }
 
     /// How many copies a blob should get. The budget counts the disks of nodes that are down or draining, so that an outage
@@ -99,6 +131,12 @@ impl State {
         }
         // A command that is sent again must get the answer that its blobs were admitted before.
         let is_exposed = |blob: &&NewBlob| !self.are_enough_copies(&blob.copies) && self.blobs.check(blob).is_ok();
-        if command.new_blobs().iter().any(is_exposed) { Err(AdmitError::OneZone) } else { Ok(()) }
+        let confines =
+            |(inputs, output): (&[BlobId], &NewBlob)| self.would_confine(inputs.iter().copied(), &output.copies);
+        if command.new_blobs().iter().any(is_exposed) || command.merge().is_some_and(confines) {
+            Err(AdmitError::OneZone)
+        } else {
+            Ok(())
+        }
     }
 }

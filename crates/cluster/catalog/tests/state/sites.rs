@@ -81,6 +81,20 @@ fn a_site_goes_on_alone_only_while_the_other_can_take_no_copy() {
 }
 
 #[test]
+fn a_site_that_goes_on_alone_merges_nothing_that_the_other_has() {
+    let mut rig = two_sites(LEVEL);
+    add_parcel(&mut rig, &[1, 3]).unwrap();
+    rig.run(2000, &[1, 2, 5], |_| {});
+    (0..2).for_each(|_| _ = add_parcel(&mut rig, &[1, 2]).unwrap());
+    let all = Vec::from_iter(rig.state.parcels.all().iter().map(|parcel| parcel.blob));
+    for (inputs, outcome) in [(all.clone(), REFUSED), (all[1..].to_vec(), Ok(Reply::Done))] {
+        assert_eq!(rig.state.must_merge_wait(inputs.clone()), outcome.is_err());
+        let output = blob_on(&mut rig, &[1, 2]);
+        assert_eq!(rig.apply(Command::Parcels(ParcelCommand::Merge { inputs, output, head_bytes: 0 })), outcome);
+    }
+}
+
+#[test]
 fn a_sites_last_copy_is_not_given_up() {
     let mut rig = two_sites(LEVEL);
     let profile = Profile { level: LEVEL, zone: Some("east".into()), ..Profile::default() };
