@@ -139,7 +139,7 @@ fn write_files(args: &Args) -> Result<()> {
     }
     let nodes = addresses(&authority)?;
     check_ports(&nodes)?;
-    authority.witnesses = witnesses(args, &nodes, &authority.witnesses);
+    note_places(args, &nodes, &mut authority);
     let is_witness = |node: &Address| authority.witnesses.contains(&node.with_port_offset(0));
     ensure!(!nodes.iter().all(is_witness), "a witness holds no data, so name the other hosts too");
     let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
@@ -149,8 +149,9 @@ fn write_files(args: &Args) -> Result<()> {
     for (number, node) in (1..).zip(&nodes).filter(|(number, _)| !node_file(dir, *number, "toml").exists()) {
         let file = node_file(dir, number, "toml");
         let config = configure(number, node, &nodes[..authority.founders], args.data.as_deref());
-        let witness = is_witness(node);
-        Config { origin: authority.origin, witness, ..config }.save(&file)?;
+        let (witness, zone) =
+            (is_witness(node), authority.zones.get(&node.with_port_offset(0)).map(|it| Name::new(it)));
+        Config { origin: authority.origin, witness, zone, ..config }.save(&file)?;
         let earlier = (1..number).zip(&nodes).rfind(|(_, node)| !is_witness(node));
         if let Some((earlier, _)) = earlier.filter(|_| known > 0 && !witness) {
             copy_blobs_table(&node_file(dir, earlier, "toml"), &file)?;
@@ -161,8 +162,7 @@ fn write_files(args: &Args) -> Result<()> {
     }
     let mut rezoned = Vec::new();
     for (number, node) in (1..).zip(&nodes) {
-        let zone = args.hosts.iter().find(|(host, _)| host == node).and_then(|(_, zone)| *zone);
-        if let Some(zone) = zone
+        if let Some(zone) = authority.zones.get(&node.with_port_offset(0))
             && set_zone(&node_file(dir, number, "toml"), zone)?
             && usize::from(number) <= known
         {
@@ -190,16 +190,24 @@ fn write_files(args: &Args) -> Result<()> {
     Ok(())
 }
 
-/// A node's file decides. For one that is missing, the order does, or else what it said last.
-fn witnesses(args: &Args, nodes: &[Address], known: &[String]) -> Vec<String> {
-    let is_witness =
-        |&(number, node): &(u16, &Address)| match std::fs::read_to_string(node_file(&args.dir, number, "toml")) {
-            Ok(text) => text
-                .parse::<toml_edit::DocumentMut>()
-                .is_ok_and(|it| it.get("witness").and_then(|it| it.as_bool()) == Some(true)),
-            Err(_) => args.witness.as_ref() == Some(node) || known.contains(&node.with_port_offset(0)),
+/// Keeps each node's zone, and whether it is a witness, for when its file must be written again. A file that is there
+/// decides, but a zone can be given anew.
+fn note_places(args: &Args, nodes: &[Address], authority: &mut Authority) {
+    let known_witnesses = std::mem::take(&mut authority.witnesses);
+    for (number, node) in (1..).zip(nodes) {
+        let (address, text) = (node.with_port_offset(0), std::fs::read_to_string(node_file(&args.dir, number, "toml")));
+        let known_zone = authority.zones.remove(&address);
+        let (zone, is_witness) = match text.ok().and_then(|text| text.parse::<toml_edit::DocumentMut>().ok()) {
+            Some(file) => (
+                file.get("zone").and_then(|it| it.as_str()).map(String::from),
+                file.get("witness").and_then(|it| it.as_bool()) == Some(true),
+            ),
+            None => (known_zone, args.witness.as_ref() == Some(node) || known_witnesses.contains(&address)),
         };
-    (1..).zip(nodes).filter(is_witness).map(|(_, node)| node.with_port_offset(0)).collect()
+        let given_zone = args.hosts.iter().find(|(host, _)| host == node).and_then(|(_, zone)| *zone);
+        authority.zones.extend(given_zone.map(|it| it.to_string()).or(zone).map(|zone| (address.clone(), zone)));
+        authority.witnesses.extend(is_witness.then_some(address));
+    }
 }
 
 /// Node 1's disk may go back to a time when it was alone, and only the later nodes can then tell it so. Says if its
@@ -251,10 +259,10 @@ fn copy_blobs_table(from: &Path, to: &Path) -> Result<()> {
     edit(to, copy).map(drop)
 }
 
-fn set_zone(path: &Path, zone: Name) -> Result<bool> {
+fn set_zone(path: &Path, zone: &str) -> Result<bool> {
     edit(path, |config| {
-        if config.get("zone").and_then(|known| known.as_str()) != Some(zone.as_str()) {
-            config["zone"] = toml_edit::value(zone.as_str());
+        if config.get("zone").and_then(|known| known.as_str()) != Some(zone) {
+            config["zone"] = toml_edit::value(zone);
         }
         Ok(())
     })

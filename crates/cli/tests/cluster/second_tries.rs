@@ -120,6 +120,17 @@ fn a_witness_stays_one_and_is_no_model_for_later_nodes_or_a_target_for_agents() 
 }
 
 #[test]
+fn a_missing_file_comes_back_with_its_zone() {
+    let (folder, init) = (tempfile::tempdir().unwrap(), |hosts| format!("init {hosts} --dir ."));
+    let file = folder.path().join("node-2.toml");
+    run(folder.path(), &init("a.invalid/east,b.invalid/west")).unwrap();
+    let before = std::fs::read_to_string(&file).unwrap();
+    std::fs::remove_file(&file).unwrap();
+    run(folder.path(), &init("a.invalid")).unwrap();
+    assert!(before.contains("west") && std::fs::read_to_string(&file).unwrap() == before);
+}
+
+#[test]
 fn a_node_with_a_name_listens_in_both_families() {
     assert_eq!(first_file(&["a.invalid"]).matches("[::]:").count(), 2, "it listens only on IPv4");
 }

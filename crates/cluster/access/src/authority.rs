@@ -22,6 +22,9 @@ pub struct Authority {
     /// Those of them that only vote. Earlier releases listed none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub witnesses: Vec<String>,
+    /// By address, of those that have one. Earlier releases listed none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub zones: BTreeMap<String, String>,
     /// For their files. Earlier releases drew none.
     pub origin: Option<u32>,
     /// It outlasts every generation, so that stored ids are still found. Earlier releases drew none.
@@ -97,6 +100,7 @@ impl Authority {
             nodes: Vec::new(),
             founders: 0,
             witnesses: Vec::new(),
+            zones: BTreeMap::new(),
             origin,
             hash_key,
             aliases: Vec::new(),
