@@ -13,3 +13,5 @@ Opening the ring last would have lost those requests whole. Declaring a loss wou
 **Cost.** All of a host's requests in those moments are unsure.
 
 **Test.** The tester's scene, `starting-agent-hides-unix-calls`.
+
+**After.** In one run of the scene, 274 requests lacked their call, and 272 of them had the note. The other two were not traced.
