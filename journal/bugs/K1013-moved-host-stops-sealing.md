@@ -1,4 +1,4 @@
-# After a cut or an overload, sealing stood still for minutes
+# K1013: after a cut or an overload, sealing stood still for minutes
 
 **Found by** an independent tester (a model).
 

@@ -1,4 +1,4 @@
-# A backlog filled the disks, and the cluster stopped for good
+# K1014: a backlog filled the disks, and the cluster stopped for good
 
 **Found by** an independent tester (a model).
 

@@ -1,4 +1,4 @@
-# While hosts moved, a backlog grew on nodes that could work it off
+# K1015: while hosts moved, a backlog grew on nodes that could work it off
 
 **Found by** an independent tester (a model).
 

@@ -1,4 +1,4 @@
-# A failed checkpoint and an unreadable batch were in no log or metric
+# K1017: a failed checkpoint and an unreadable batch were in no log or metric
 
 **Found by** an independent reviewer (a model).
 

@@ -1,4 +1,4 @@
-# One metric killed every node in turn
+# K1021: one metric killed every node in turn
 
 **Found by** an independent tester (a model).
 

@@ -1,4 +1,4 @@
-# A large `topk` stopped all reads, and ran on with no reader
+# K1022: a large `topk` stopped all reads, and ran on with no reader
 
 **Found by** an independent tester (a model).
 

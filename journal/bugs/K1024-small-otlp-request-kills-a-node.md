@@ -1,4 +1,4 @@
-# Two OTLP requests of 16 kB killed a node
+# K1024: two OTLP requests of 16 kB killed a node
 
 **Found by** an independent tester (a model).
 

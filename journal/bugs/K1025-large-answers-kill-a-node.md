@@ -1,4 +1,4 @@
-# A few large answers killed a node, and slow readers made all traces late
+# K1025: a few large answers killed a node, and slow readers made all traces late
 
 **Found by** an independent tester (a model).
 

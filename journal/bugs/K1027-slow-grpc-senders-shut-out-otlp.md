@@ -1,4 +1,4 @@
-# Four slow gRPC senders shut out all OTLP
+# K1027: four slow gRPC senders shut out all OTLP
 
 **Found by** an independent tester (a model).
 
