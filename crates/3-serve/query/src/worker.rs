@@ -42,6 +42,9 @@ pub(crate) enum Request {
     SumBlocks(Box<Task>, Vec<BlockStamp>),
 }
 
+const _: () =
+    assert!(reqpath_catalog::LEVEL == 6, "does a task of the new level need a name that the last one refuses?");
+
 impl Request {
     pub fn run(task: &Task, listing: Listing) -> Self {
         Request::Run(Box::new(task.clone()), listing)
