@@ -9,6 +9,9 @@
 **Fix.** The catalog knows when the ingest log is over half as large as the room that is left. Agents may then ship only what is to be linked next, what works the backlog off may take part of the reserve,
 and the log lets go of what is sealed wherever it lies. [The decision](../room-for-a-backlog.md) has the options that failed.
 
+At first the blobs in the reserve counted as a disk's capacity, so a backlog raised the default budget for good and the disks stayed full. Another tester (a model) found that,
+and `blobs_in_the_reserve_add_nothing_to_a_disks_capacity` tests it.
+
 **Cost.** While the disks are short of room no live window is open, so the present waits behind the backlog. Until feature level 6 the log is released only from its head, and batches take none of the reserve.
 If a checkpoint's copies are all lost during such a time, its replacement takes the released log objects for lost ones. With a budget that is larger than the disks, traces now fill a quarter of the reserve before ingest stops.
 

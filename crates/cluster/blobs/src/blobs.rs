@@ -68,6 +68,8 @@ pub struct DiskSpace {
     pub total_bytes: u64,
     /// What new blobs may still take: the free space less the reserve.
     pub available_bytes: u64,
+    /// How much of the reserve is in use.
+    pub overdrawn_bytes: u64,
     /// This node's copies, those that wait for removal included.
     pub blob_bytes: u64,
 }
@@ -76,7 +78,9 @@ impl DiskSpace {
     /// What the disk offers to blobs. At least a tenth of it, so that another program that fills it for a while
     /// cannot wipe the store.
     pub fn capacity_bytes(&self) -> u64 {
-        self.available_bytes.saturating_add(self.blob_bytes).max(self.total_bytes / 10)
+        // Blobs that have taken some of the reserve must not raise the default budget, which never falls again.
+        let offered_bytes = self.available_bytes.saturating_add(self.blob_bytes.saturating_sub(self.overdrawn_bytes));
+        offered_bytes.max(self.total_bytes / 10)
     }
 
     /// Small blobs fill the last gap, so a disk is seldom full to the byte.
@@ -210,4 +214,11 @@ impl Blobs {
         }
         counters
     }
+}
+
+#[test]
+fn blobs_in_the_reserve_add_nothing_to_a_disks_capacity() {
+    let within = DiskSpace { total_bytes: 340, available_bytes: 24, overdrawn_bytes: 0, blob_bytes: 60 };
+    let beyond = DiskSpace { available_bytes: 0, overdrawn_bytes: 34, blob_bytes: 118, ..within };
+    assert_eq!([within, beyond].map(|space| space.capacity_bytes()), [84; 2]);
 }

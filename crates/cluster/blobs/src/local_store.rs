@@ -99,11 +99,17 @@ impl LocalStore {
         self.copies.lock().get(&id).is_some_and(|copy| copy.state == CopyState::Damaged)
     }
 
-    /// The bytes that blobs may still take, and the disk's size.
-    pub async fn space(&self, claim: Claim) -> io::Result<(u64, u64)> {
+    /// The disk's free bytes, its size and its reserve.
+    async fn measure(&self) -> io::Result<[u64; 3]> {
         let (free, total) = self.disk.space().await?;
         let reserve_bytes = self.reserve_bytes.min(total / 10).max(RESERVE_BYTES_MIN);
         *self.room_bytes.lock() = Some(free.saturating_sub(reserve_bytes));
+        Ok([free, total, reserve_bytes])
+    }
+
+    /// The bytes that blobs may still take, and the disk's size.
+    pub async fn space(&self, claim: Claim) -> io::Result<(u64, u64)> {
+        let [free, total, reserve_bytes] = self.measure().await?;
         let kept_bytes = match claim {
             Claim::Usual => reserve_bytes,
             Claim::Awaited => reserve_bytes / 4 * 3,
@@ -114,9 +120,11 @@ impl LocalStore {
 
     /// It adds up all copies, so it is not for every write.
     pub async fn disk_space(&self) -> io::Result<DiskSpace> {
-        let (available_bytes, total_bytes) = self.space(Claim::Usual).await?;
+        let [free, total_bytes, reserve_bytes] = self.measure().await?;
+        let (available_bytes, overdrawn_bytes) =
+            (free.saturating_sub(reserve_bytes), reserve_bytes.saturating_sub(free));
         let blob_bytes = self.copies.lock().values().map(|copy| copy.file_bytes).sum();
-        Ok(DiskSpace { total_bytes, available_bytes, blob_bytes })
+        Ok(DiskSpace { total_bytes, available_bytes, overdrawn_bytes, blob_bytes })
     }
 
     /// Must run to its end, or the file would be unknown until the next start.
