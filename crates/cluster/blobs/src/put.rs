@@ -160,6 +160,7 @@ impl Node {
         let mut copies = Vec::new();
         let make_quorum = async {
             let zones_of = |copies: &[NodeId]| count_zones(peers.iter().filter(|peer| copies.contains(&peer.id)));
+            let mut failures = Vec::new();
             while copies.len() < needed || zones_of(&copies) < zones_needed {
                 let answer = tokio::select! {
                     biased;
@@ -168,11 +169,14 @@ impl Node {
                 };
                 match answer {
                     Ok((holder, ())) => copies.push(holder),
-                    Err(_) if copies.len() >= needed => break,
+                    Err(all) if copies.len() >= needed => {
+                        failures = all;
+                        break;
+                    }
                     Err(failures) => return Err(refusal(failures, peers.len().saturating_sub(needed))),
                 }
             }
-            self.satisfy_catalog(&mut hedge, &mut copies, &peers, file.bytes()).await?;
+            self.satisfy_catalog(&mut hedge, (&mut copies, failures), &peers, file.bytes()).await?;
             Ok(copies.clone())
         };
         // Nobody will commit a blob whose writer has stopped waiting.
@@ -203,12 +207,12 @@ impl Node {
     async fn satisfy_catalog(
         &self,
         hedge: &mut Hedge<'_, NodeId, (), String>,
-        copies: &mut Vec<NodeId>,
+        (copies, mut failures): (&mut Vec<NodeId>, Vec<(NodeId, String)>),
         peers: &[Peer],
         bytes: u64,
     ) -> Result<(), BlobError> {
-        let (began, mut failures) = (Instant::now(), Vec::new());
-        while !self.registry.are_enough_copies(copies) {
+        let began = Instant::now();
+        while !self.registry.are_enough_copies(copies) && !self.are_other_zones_full(copies, &failures) {
             if began.elapsed() > time_limit(bytes) {
                 let cause = if failures.is_empty() { "no answer".into() } else { describe(failures) };
                 return Err(BlobError::Unavailable(format!("cannot store a blob in a second zone: {cause}")));
@@ -225,6 +229,15 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// A node that answers so is not cut off. One of release 0.3.0 does not say it in its heartbeats.
+    fn are_other_zones_full(&self, copies: &[NodeId], failures: &[(NodeId, String)]) -> bool {
+        let peers = self.registry.peers();
+        let zone = peers.iter().find(|peer| copies.contains(&peer.id)).map(Peer::failure_zone);
+        let is_full = |peer: &Peer| failures.iter().any(|(id, cause)| *id == peer.id && cause.contains(FULL));
+        let mut others = peers.iter().filter(|it| it.takes_copies() && Some(it.failure_zone()) != zone).peekable();
+        others.peek().is_some() && others.all(is_full)
     }
 
     /// When one of two sites is lost, the puts that are under way must not wait out their calls to it.

@@ -23,6 +23,7 @@ pub struct Catalog {
     pub stragglers: Vec<BlobCommand>,
     pub entries: u64,
     pub is_behind: bool,
+    pub asks_two_zones: bool,
     /// For third copies.
     pub lacks_room: bool,
 }
@@ -85,6 +86,13 @@ impl Registry for Replica {
 
     fn copies_that_fit(&self) -> usize {
         if self.catalog.lock().lacks_room { 2 } else { 3 }
+    }
+
+    fn are_enough_copies(&self, copies: &[NodeId]) -> bool {
+        let catalog = self.catalog.lock();
+        let zone = |id: &NodeId| catalog.peers[id.0 as usize].zone;
+        let is_elsewhere = |id| zone(&copies[0]).is_none() || zone(id) != zone(&copies[0]);
+        !catalog.asks_two_zones || copies.iter().any(is_elsewhere)
     }
 
     fn is_behind(&self) -> bool {

@@ -348,3 +348,16 @@ fn neither_puts_nor_repair_make_third_copies_that_would_not_fit() {
         assert!(old.iter().map(|it| it.0).chain([new]).all(|id| (0..3).all(|node| cluster.files(id).contains(&node))));
     });
 }
+
+#[test]
+fn a_put_settles_for_its_own_zone_if_the_other_says_that_it_is_full_but_not_if_it_is_silent() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 3).await;
+        (0..3).for_each(|node| cluster.change_peer(node, |peer| peer.zone = Some(["a", "b"][node / 2].into())));
+        cluster.catalog.lock().asks_two_zones = true;
+        cluster.hosts[2].disk.set_full(true);
+        assert_eq!(cluster.put(0, &content(1, 100)).await.unwrap().copies.len(), 2);
+        cluster.hosts[2].lose_power();
+        cluster.put(0, &content(2, 100)).await.unwrap_err();
+    });
+}

@@ -27,9 +27,8 @@ pub(super) struct SiteLink {
 impl SiteLink {
     pub fn note(&mut self, state: &State, leader: NodeId) {
         let (nodes, now) = (state.roster.nodes(), state.now);
-        let misses = |one, other| nodes.get(&one).is_some_and(|node| node.cannot_reach.contains(&other));
         let live = nodes.keys().copied().filter(|&id| state.roster.is_alive(id, now) && !state.settings.is_witness(id));
-        let is_broken = |&id: &NodeId| misses(id, leader) || misses(leader, id);
+        let is_broken = |&id: &NodeId| misses(state, id, leader) || misses(state, leader, id);
         // Nobody complains of a node without a lease, and its own complaint may not get through.
         let is_quiet = |id: &NodeId| now.uptime_ns - nodes[id].last_heartbeat_ns > QUIET_AFTER_NS;
         let (parted, near): (Vec<_>, Vec<_>) = live.partition(|id| is_broken(id) || is_quiet(id));
@@ -53,4 +52,17 @@ impl SiteLink {
         let far_site = self.far_site.filter(|_| self.failures_ns.len() >= FAILURES_MIN)?;
         state.roster.workers().map(|(_, worker)| worker.node).find(|&node| state.settings.zone(node) == Some(far_site))
     }
+}
+
+/// Whether a worker can call none outside its zone, though they can call it. It can store nothing then, and barring them
+/// would not help: with no complaint of their own they still count as taking copies.
+pub(super) fn is_confined(id: NodeId, state: &State) -> bool {
+    let Some(zone) = state.settings.zone(id) else { return false };
+    let live = state.roster.workers().map(|(_, it)| it.node).filter(|&node| state.roster.is_alive(node, state.now));
+    let mut outside = live.filter(|&node| state.settings.zone(node) != Some(zone)).peekable();
+    outside.peek().is_some() && outside.all(|node| misses(state, id, node) && !misses(state, node, id))
+}
+
+fn misses(state: &State, caller: NodeId, callee: NodeId) -> bool {
+    state.roster.nodes().get(&caller).is_some_and(|node| node.cannot_reach.contains(&callee))
 }

@@ -126,6 +126,15 @@ fn of_two_parted_sites_the_leaders_keeps_its_leases() {
 }
 
 #[test]
+fn a_worker_that_alone_cannot_call_the_other_site_is_the_one_to_lose_its_lease() {
+    let mut rig = two_sites(LEVEL);
+    rig.controller = Controller::on(NodeId(1));
+    rig.run(2000, &[1, 2, 3, 5], |_| {});
+    rig.run(3000, &[1, 2, 3, 5], |it| it.cannot_reach.extend((it.node == NodeId(2)).then_some(NodeId(3))));
+    assert_eq!(rig.workers(), [1, 3]);
+}
+
+#[test]
 fn a_site_beyond_a_link_that_keeps_failing_loses_its_leases() {
     let mut rig = two_sites(LEVEL);
     rig.controller = Controller::on(NodeId(4));
