@@ -28,3 +28,8 @@ The choice must hold both ways: a request has one server span, so a stranger los
 | **Read all parcels, the nearest first, and say if time runs out** | Costs what a look-up by id already did |
 
 The test draws shared connections, retries, timeouts, slow and wide gateways, nested and shared spans, wrong clocks, strangers and late jobs. In 300 seeds of 120 requests no span was under a wrong request, and each seed placed 99% of those with a header or a lone fit. The generator was written with the rules, so it shows only what their author thought of.
+
+An independent tester (a model) then found four cases that it lacked. A service's name placed the span of a replica with no agent, though host and route differed.
+And trees lacked a span whose header the agent had not read, whose SDK had ignored the header, or that ended 0.8 s after the response.
+A stated host or route that differs now refutes a span with no port. Parcels index every span that serves a request, and on a connection of HTTP/1 the port, name and start decide.
+On a shared connection the last two still have no place, and neither has the first if 0.3.0 stored it.

@@ -8,6 +8,6 @@
 
 **Fix.** By [the rules of placing](../placing-sdk-spans.md), a header that names another span refutes a place, and a nested server span goes with the outer one. A link is confirmed only by a place that is sure. It is denied only if the call's origin is surely elsewhere, or cannot be this request.
 
-**Cost.** On a shared connection with no headers, links get no verdict. A span that begins a trace though its request had a header, as when the SDK does not read B3, has no place.
+**Cost.** On a shared connection with no headers, links get no verdict. A span whose SDK does not read its request's header has a place only in HTTP/1.
 
 **Tests.** `on_a_shared_connection_only_right_links_are_confirmed`.

@@ -13,14 +13,14 @@ use reqpath_records::{Kind, MILLISECOND_NS, Outcome, Protocol, Span, SpanId, Tra
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::sdk::{SdkSpan, id_of, serves, text_at, trace_of};
+use crate::sdk::{SdkSpan, serves, text_at, trace_of};
 
 const SERVICE: &str = "service.name";
 const HOST: &str = "host.name";
 /// JavaScript's SDK starts a span at a whole millisecond.
 pub const EARLY_NS: i64 = 2 * MILLISECOND_NS;
 /// A span begins soon after its request has come, and ends some time before or after its response is written.
-const NEAR_NS: i64 = 10 * MILLISECOND_NS;
+pub const NEAR_NS: i64 = 10 * MILLISECOND_NS;
 /// The same if its process is made to wait. Only strong evidence allows for that.
 const FAR_NS: i64 = 500 * MILLISECOND_NS;
 /// The handler goes on after these, though the captured request has ended.
@@ -113,6 +113,11 @@ impl<'a> Captured<'a> {
     }
 }
 
+/// The requests of its connection follow each other.
+pub fn is_serial(captured: &Span) -> bool {
+    captured.facts.protocol == Some(Protocol::Http1)
+}
+
 fn is_answered(captured: &Span) -> bool {
     captured.end_ns.is_some() && captured.facts.outcome.is_none_or(|it| !UNANSWERED.contains(&it))
 }
@@ -138,9 +143,9 @@ impl Request {
         }
     }
 
-    /// Whether its trace begins with this request, so that no header led to it.
-    pub fn is_first(span: &otlp::Span) -> bool {
-        serves(span) && id_of(&span.parent_span_id).is_none()
+    /// Whether it can be found by its times. One with a parent is too, as its header may be of a kind that agents do not read.
+    pub fn is_indexed(span: &otlp::Span) -> bool {
+        serves(span)
     }
 
     /// When an SDK can have begun its span of this captured request.
@@ -161,7 +166,7 @@ impl Request {
 
     /// False if a request with no header cannot be its own, whatever else the span tells.
     pub fn may_be(&self, captured: &Span) -> bool {
-        self.has_times(captured, self.slack_ns())
+        (self.has_times(captured, self.slack_ns()) || self.outlasts(captured))
             && self.has_status(captured)
             && self.has_port(captured).unwrap_or_else(|| self.has_service(captured) || self.has_host(captured))
     }
@@ -170,6 +175,23 @@ impl Request {
         let outlives = !is_answered(captured) && self.end_ns >= captured.last_ns();
         let end_ns = if outlives { 0 } else { self.end_ns.abs_diff(captured.last_ns()) };
         self.start_ns.abs_diff(captured.start_ns).saturating_add(end_ns)
+    }
+
+    /// On a connection that has one request at a time, the start tells which it is, however long the handler goes on.
+    fn outlasts(&self, captured: &Span) -> bool {
+        self.shares_serial_connection(captured)
+            && self.begins_within(captured, NEAR_NS)
+            && self.begins_while_open(captured)
+            && self.end_ns >= captured.last_ns()
+    }
+
+    fn shares_serial_connection(&self, captured: &Span) -> bool {
+        is_serial(captured) && self.has_port(captured) == Some(true) && self.has_service(captured)
+    }
+
+    /// So near that no request before or after this one can be nearer.
+    fn fills(&self, captured: &Span) -> bool {
+        self.distance_ns(captured) < captured.last_ns().abs_diff(captured.start_ns) / 3
     }
 
     fn begins_within(&self, captured: &Span, late_ns: i64) -> bool {
@@ -198,10 +220,14 @@ impl Request {
         self.service.as_deref() == Some(captured.instance.service().as_str())
     }
 
-    /// In a pod, the host that an SDK knows is the pod.
+    /// In a pod, the host that an SDK knows is the pod. Either name may have its domain.
     fn has_host(&self, captured: &Span) -> bool {
         let names = [Some(captured.instance.host().as_str()), captured.member().label("pod")];
-        self.host.is_some() && names.contains(&self.host.as_deref())
+        let is_same =
+            |name: &str, host: &str| name == host || name.strip_prefix(host).is_some_and(|it| it.starts_with('.'));
+        self.host
+            .as_deref()
+            .is_some_and(|host| names.into_iter().flatten().any(|it| is_same(it, host) || is_same(host, it)))
     }
 }
 
@@ -240,6 +266,15 @@ impl Served {
         let header = match context.trace() {
             _ if span.kind != Kind::Server => return None,
             None => Header::Absent,
+            // An SDK that does not read a mesh's header begins a trace. The connection then had no other request.
+            Some(trace)
+                if trace != request.trace
+                    && self.parent.is_none()
+                    && request.shares_serial_connection(span)
+                    && request.fills(span) =>
+            {
+                Header::Absent
+            }
             Some(trace) if trace != request.trace => return None,
             Some(_) if context.span().is_none_or(|id| id == self.id) => Header::OfTrace,
             Some(_) if context.span() == self.parent => Header::OfParent,
@@ -255,7 +290,8 @@ impl Served {
             status: request.has_status(span),
             trace: header != Header::Absent,
         };
-        let (is_far, starts_near) = (request.has_times(span, FAR_NS), request.begins_within(span, NEAR_NS));
+        let (is_far, starts_near) =
+            (request.has_times(span, FAR_NS) || request.outlasts(span), request.begins_within(span, NEAR_NS));
         let is_near = starts_near && request.has_times(span, NEAR_NS);
         let fits = match signs.parent {
             // An SDK's clock can be off, so where all else agrees the times need not.
@@ -268,11 +304,10 @@ impl Served {
             }
             false => port != Some(false) && signs.status && is_far && self.fits_without_header(span, signs, is_near),
         };
-        let (distance_ns, duration_ns) = (request.distance_ns(span), span.last_ns().abs_diff(span.start_ns));
+        let distance_ns = request.distance_ns(span);
         let is_conclusive = match signs.parent {
             true => signs.status && port.map_or(is_near, |is_same| is_same && signs.start),
-            // The requests of such a connection follow each other.
-            false => signs.port && span.facts.protocol == Some(Protocol::Http1) && distance_ns < duration_ns / 3,
+            false => signs.port && is_serial(span) && request.fills(span),
         };
         fits.then_some(Fit { signs, distance_ns, is_conclusive })
     }
@@ -289,7 +324,14 @@ impl Served {
         } else if address == Some(false) {
             is_named && is_near
         } else if is_named {
-            signs.port || signs.trace || self.request.has_times(span, NEAR_NS)
+            // With no port, it may be of a replica that has no agent.
+            let differs = method == Some(false) || (self.request.host.is_some() && !signs.host);
+            signs.trace
+                || if signs.port {
+                    is_near || method != Some(false)
+                } else {
+                    !differs && self.request.has_times(span, NEAR_NS)
+                }
         } else if signs.port {
             let place = signs.host || address == Some(true);
             method.map_or(place && is_near, |is_same| is_same && (place || is_near))

@@ -3,6 +3,7 @@
 //! A span that serves a request is placed if it and one captured request each fit the other clearly best. The rest go
 //! where their parents do.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 use opentelemetry_proto::tonic::trace::v1::SpanFlags;
@@ -10,7 +11,7 @@ use opentelemetry_proto::tonic::trace::v1::span::SpanKind;
 use reqpath_records::{Kind, SpanId, TraceContext, TraceId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::fit::{Captured, Certainty, EARLY_NS, Fit, Served, clearly_best};
+use crate::fit::{Captured, Certainty, EARLY_NS, Fit, Served, clearly_best, is_serial};
 use crate::sdk::SdkSpan;
 
 /// The levels between a library's span of a request and a framework's. The limit also ends a cycle.
@@ -39,7 +40,7 @@ pub struct Claim {
 pub struct Placer<'a> {
     spans: &'a [SdkSpan],
     captured: &'a [Captured<'a>],
-    /// The requests. Those with no header are under `None`.
+    /// The requests. Under `None` are those that may be found without a header.
     by_header: FxHashMap<Option<(TraceId, Option<SpanId>)>, Vec<usize>>,
     /// `None` for a span whose parent is missing, and for one that serves a request of its own.
     parents: Vec<Option<usize>>,
@@ -96,7 +97,10 @@ impl<'a> Placer<'a> {
     pub fn new(spans: &'a [SdkSpan], captured: &'a [Captured<'a>]) -> Self {
         let mut placer = Placer { spans, captured, by_header: FxHashMap::default(), parents: parents(spans) };
         for (at, it) in captured.iter().enumerate().filter(|(_, it)| it.span.kind == Kind::Server) {
-            placer.by_header.entry(key(it.span.facts.trace_context)).or_default().push(at);
+            let header = key(it.span.facts.trace_context);
+            for key in [header].into_iter().chain((header.is_some() && is_serial(it.span)).then_some(None)) {
+                placer.by_header.entry(key).or_default().push(at);
+            }
         }
         let own = Vec::from_iter((0..spans.len()).filter(|&at| spans[at].serves() && !placer.is_nested(at)));
         own.into_iter().for_each(|at| placer.parents[at] = None);
@@ -131,7 +135,9 @@ impl<'a> Placer<'a> {
         let (mut claims, mut claimants) = (Vec::new(), FxHashMap::<usize, Vec<_>>::default());
         for (span, served) in self.served() {
             let candidates = served.headers().map(key).chain([None]).filter_map(|it| self.by_header.get(&it)).flatten();
-            let fitting = Vec::from_iter(candidates.filter_map(|&at| Some((at, served.fit(self.captured[at])?))));
+            let candidates = BTreeSet::from_iter(candidates.filter(|&&at| served.fit(self.captured[at]).is_some()));
+            let fitting =
+                Vec::from_iter(candidates.into_iter().filter_map(|&at| Some((at, served.fit(self.captured[at])?))));
             for &(request, fit) in &fitting {
                 claimants.entry(request).or_default().push((
                     fit,

@@ -22,7 +22,7 @@ pub trait SdkSpans: Send + Sync {
     /// Of any time, in order of their starts. If not all can be read, those near these times are.
     async fn of_traces(&self, ids: &[TraceId], near_ns: RangeInclusive<i64>) -> Found<SdkSpan>;
 
-    /// Those with which a trace began in any of these times.
+    /// The requests that SDKs began to serve in any of these times.
     async fn first_requests(
         &self,
         starts_ns: &[RangeInclusive<i64>],

@@ -55,7 +55,7 @@ impl From<Shortage> for Unusable {
 pub struct Contents {
     /// By trace id. Each holds a `TracesData`, and a large trace has many.
     pub(crate) traces: Vec<Entry>,
-    /// The requests with which traces begin, by their start.
+    /// The requests that were served, by their start.
     pub(crate) roots: Vec<Entry>,
     pub(crate) start_ns: Bounds,
     pub(crate) bytes: usize,
@@ -254,10 +254,10 @@ impl Contents {
             self.reserve(0)?;
             // Only a first request is stored with its names, and they may be long.
             let nameless = Resource::default();
-            let request = Request::of(if Request::is_first(&span) { resource } else { &nameless }, &span);
+            let request = Request::of(if Request::is_indexed(&span) { resource } else { &nameless }, &span);
             (self.spans, self.start_ns) = (self.spans + 1, self.start_ns.union(Bounds::at(request.start_ns)));
             spans.push((request.trace.0, bytes));
-            if Request::is_first(&span) {
+            if Request::is_indexed(&span) {
                 let value = postcard::to_stdvec(&request).expect("a request serializes");
                 self.grow(self.bytes + value.len())?;
                 self.roots.push(Entry { key: root_key(request.start_ns), value });

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use reqpath_otlp::fit::{Captured, Certainty, EARLY_NS, Request, Served, UNANSWERED};
+use reqpath_otlp::fit::{Captured, Certainty, EARLY_NS, NEAR_NS, Request, Served, UNANSWERED, is_serial};
 use reqpath_otlp::parentage::Parentage;
 use reqpath_otlp::placement::{Claim, Placement, Placer};
 use reqpath_otlp::sdk::{Found, SdkSpan, SdkSpans};
@@ -229,7 +229,10 @@ fn request_like(served: &Served) -> [Expr; 3] {
         at_most(Field::RawEnd, request.end_ns + slack_ns),
     ]);
     let port = request.port().map(|port| Field::PeerPort.is(port));
-    let without_header = Expr::All(port.into_iter().chain([Expr::Any(vec![ends, outlived.clone()])]).collect());
+    let starts = port.is_some().then(|| at_least(Field::RawStart, request.start_ns - NEAR_NS));
+    let without_header = Expr::All(
+        port.into_iter().chain([Expr::Any([ends, outlived.clone()].into_iter().chain(starts).collect())]).collect(),
+    );
     let with_header = served.headers().map(|header| Field::TraceContext.is(String::from(header)));
     [
         at_most(Field::RawStart, request.start_ns + EARLY_NS),
@@ -238,10 +241,12 @@ fn request_like(served: &Served) -> [Expr; 3] {
     ]
 }
 
-/// The SDKs' traces that a tree's headers name, and those that may have begun in one of its requests.
+/// The SDKs' traces that a tree's headers name, and those whose spans fit one of its requests without.
 async fn read_for(store: &dyn SdkSpans, captured: &[Captured<'_>], own: &BTreeSet<TraceId>) -> Found<SdkSpan> {
     let spans = || captured.iter().map(|it| it.span);
-    let bare = Vec::from_iter(spans().filter(|it| it.kind == Kind::Server && it.facts.trace_context.trace().is_none()));
+    let bare = Vec::from_iter(
+        spans().filter(|it| it.kind == Kind::Server && (it.facts.trace_context.trace().is_none() || is_serial(it))),
+    );
     let begun = begun_in(store, &bare).await;
     let others = BTreeSet::from_iter(spans().filter_map(|span| span.facts.trace_context.trace()).chain(begun.all));
     let mut ids = Vec::from_iter(own.iter().chain(others.difference(own)).copied());

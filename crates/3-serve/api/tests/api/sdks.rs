@@ -54,7 +54,7 @@ impl SdkSpans for Sent {
         starts_ns: &[RangeInclusive<i64>],
         is_wanted: &(dyn for<'r> Fn(&'r Request) -> bool + Sync),
     ) -> Found<Request> {
-        let first = self.spans.iter().filter(|it| Request::is_first(&it.span)).map(SdkSpan::request);
+        let first = self.spans.iter().filter(|it| Request::is_indexed(&it.span)).map(SdkSpan::request);
         Found {
             all: first
                 .filter(|it| starts_ns.iter().any(|times| times.contains(&it.start_ns)) && is_wanted(it))
@@ -434,4 +434,38 @@ async fn on_a_host_whose_clock_is_far_off_a_request_and_its_rivals_are_still_fou
     let id = scene.serve_and_send(&neighbour, true).trace();
     assert_eq!(scene.judge().await, 1.0);
     assert_ne!(tree(&scene.server().await, id).await.spans[0].id, stored.id);
+}
+
+#[tokio::test]
+async fn a_service_s_name_alone_places_no_span_of_another_host_or_route() {
+    let mut scene = Scene::new(6);
+    for (at_ms, host, path) in
+        [(0.0, "other", "/cart/17"), (100.0, "cart", "/refunds"), (200.0, "cart.example.com", "/cart/17")]
+    {
+        let [stored, uncaptured] = [(); 2].map(|()| scene.request("cart", at_ms, 20.0, TraceContext::default()));
+        let mut sdk = scene.serve(&stored);
+        sdk.span.attributes = vec![text("http.request.method", "GET"), text("url.path", path)];
+        Arc::make_mut(&mut sdk.resource).attributes.push(text("host.name", host));
+        let is_own = at_ms == 200.0;
+        scene.send(sdk, if is_own { &stored } else { &uncaptured }, is_own);
+        scene.store(stored, &[]);
+    }
+    assert_eq!(scene.judge().await, 1.0);
+}
+
+#[tokio::test]
+async fn a_connection_places_a_span_whose_header_was_unread_or_ignored_or_that_ends_late() {
+    let mut scene = Scene::new(7);
+    for number in 0..3 {
+        let mut request = scene.request("cart", 100.0 * f64::from(number), 20.0, TraceContext::default());
+        let mut sdk = scene.serve(&request);
+        match number {
+            0 => sdk.span.parent_span_id = vec![7; 8],
+            1 => request.facts.trace_context = scene.header(),
+            _ => sdk.span.end_time_unix_nano += 5_000_000_000,
+        }
+        scene.send(sdk, &request, true);
+        scene.store(request, &[]);
+    }
+    assert_eq!(scene.judge().await, 1.0);
 }
