@@ -13,6 +13,8 @@ use crate::{Contents, Receiver, parcel};
 const GATHER_FOR: Duration = Duration::from_millis(200);
 /// Over twice as many as there are while merging keeps up.
 const PARCELS_MAX: usize = 16_384;
+/// A request waits for so many before a node that is behind refuses it.
+const STALE_HEARTBEATS: usize = 5;
 
 pub(crate) struct Waiting {
     contents: Contents,
@@ -26,7 +28,7 @@ impl Receiver {
             return Ok(());
         } else if !self.catalog.has_fifth_level() {
             return Err("OTLP is received once the upgrade is finished: run `reqpath cluster finish-upgrade`".into());
-        } else if let Some(cause) = self.catalog.staleness() {
+        } else if let Some(cause) = self.lasting_staleness().await {
             return Err(format!("this node cannot commit: {cause}"));
         } else if self.catalog.read(|state| state.parcels.all().len()) >= PARCELS_MAX {
             return Err("the spans that came earlier are still being merged".into());
@@ -37,6 +39,15 @@ impl Receiver {
         let ((outcome, committed), stopping) = (oneshot::channel(), "the node is stopping");
         self.waiting.send(Waiting { contents, outcome }).map_err(|_| stopping)?;
         committed.await.map_err(|_| stopping)?
+    }
+
+    /// After a step of the clock, the catalog looks stale until the next heartbeat.
+    async fn lasting_staleness(&self) -> Option<String> {
+        for _ in 0..STALE_HEARTBEATS {
+            self.catalog.staleness()?;
+            sleep(reqpath_catalog::HEARTBEAT_INTERVAL).await;
+        }
+        self.catalog.staleness()
     }
 
     pub(crate) async fn keep_committing(self: Arc<Self>, mut arrivals: mpsc::UnboundedReceiver<Waiting>) {
