@@ -17,4 +17,8 @@ One that slips out of them first is owed. The catalog keeps only the oldest such
 **A wrong first try.** An incident that a late look had found was followed with one look from its harm to the present. That joined an outage from second 100 to 120 with another from 300 to 330, and dated the end at 350.
 It is now followed in its own time, 40 s each round, and late looks wait for it. The same carries an open incident through a time with no leader.
 
+**On real processes.** One service failed from second 45 to 65, and another was slow from 50 to 85. From second 35 on, for 150 to 180 s, the only node was stopped, all three were killed, or the agents were cut off.
+Each time both were declared, 6 to 15 s after the return, with their starts right to a second. Their ends were dated right too, once linking had caught up.
+At first an agent's steps waited until all that it had shipped was sealed, and so for the whole backlog. They are now due as soon as linking has passed them.
+
 **Limits.** A late look does not know what was open at the time. An earlier bout of a service that has an incident now gets none of its own.

@@ -21,6 +21,8 @@ const MARGIN_MS: i64 = 2 * GRAIN_MS;
 const WAVER_MS: i64 = 100;
 /// After a longer pause, agents may have only just shipped what happened in it.
 const ROUNDS_APART_MS_MAX: i64 = 15_000;
+/// What an agent has just shipped shows in the cluster's lag within this time.
+const SHOWS_WITHIN_MS: i64 = 3_000;
 /// A step whose traces are out of reach is tried again this often, until it is this old.
 const RETRY_AFTER_MS: i64 = 20_000;
 const RETRIED_FOR_MS: i64 = 300_000;
@@ -39,8 +41,8 @@ pub(super) struct Arrears {
 #[derive(Default)]
 struct Step {
     looks: u8,
-    /// Its traces are in once all is sealed that had been shipped by this time.
-    shipped_ms: i64,
+    /// It gets no late look before this time.
+    due_ms: i64,
 }
 
 impl Arrears {
@@ -66,13 +68,14 @@ impl Arrears {
         heard.hosts_ms.retain(|_, until_ms| *until_ms > now_ms - STALE_AFTER_MS);
         let of_host = |host: &Name| heard.hosts_ms.get(host).map_or(heard.sealed_ms, |&it| it.min(heard.sealed_ms));
         let hosts = before.hosts_ms.iter().filter(|it| *it.1 > now_ms - STALE_AFTER_MS);
-        let hosts = hosts.map(|(host, &since_ms)| (since_ms, of_host(host), now_ms));
-        let shipped_ms = if gap_ms.is_some_and(|it| it <= ROUNDS_APART_MS_MAX) { i64::MIN } else { now_ms };
-        for (from_ms, until_ms, shipped_ms) in hosts.chain([(before.sealed_ms, heard.sealed_ms, shipped_ms)]) {
+        let hosts = hosts.map(|(host, &since_ms)| (since_ms, of_host(host), now_ms + SHOWS_WITHIN_MS));
+        let due_ms =
+            if gap_ms.is_some_and(|it| it <= ROUNDS_APART_MS_MAX) { i64::MIN } else { now_ms + SHOWS_WITHIN_MS };
+        for (from_ms, until_ms, due_ms) in hosts.chain([(before.sealed_ms, heard.sealed_ms, due_ms)]) {
             let steps = (since_ms(from_ms.max(floor_ms))..until_ms).step_by(GRAIN_MS as usize);
             for start_ms in steps.filter(|_| until_ms - from_ms > WAVER_MS) {
                 let step = self.unjudged.entry(start_ms).or_default();
-                *step = Step { looks: 0, shipped_ms: shipped_ms.max(step.shipped_ms) };
+                *step = Step { looks: 0, due_ms: due_ms.max(step.due_ms) };
             }
         }
         self.unjudged = self.unjudged.split_off(&since_ms(floor_ms));
@@ -98,7 +101,7 @@ impl Arrears {
     pub fn due(&self, now_ms: i64) -> Option<[Period; 2]> {
         let settled_ms = since_ms(self.heard.sealed_ms.min(now_ms - FINAL_WITHIN_NS / MILLISECOND_NS - 1));
         let owed = self.unjudged.range(..self.present_since_ms.min(settled_ms - GRAIN_MS));
-        let (&first_ms, _) = owed.into_iter().find(|(_, step)| step.shipped_ms <= self.heard.sealed_ms)?;
+        let (&first_ms, _) = owed.into_iter().find(|(_, step)| step.due_ms <= now_ms)?;
         let owed = Period { since_ms: first_ms, until_ms: settled_ms.min(first_ms + self.stride_ms()) };
         Some([owed, Period { since_ms: first_ms - MARGIN_MS, until_ms: settled_ms.min(owed.until_ms + MARGIN_MS) }])
     }
@@ -106,10 +109,9 @@ impl Arrears {
     /// A late look has found nothing more to tell in these steps.
     pub fn settle(&mut self, owed: Period, is_whole: bool, now_ms: i64) {
         self.unjudged.retain(|start_ms, step| {
-            let is_judged =
-                (owed.since_ms..owed.until_ms).contains(start_ms) && step.shipped_ms <= self.heard.sealed_ms;
+            let is_judged = (owed.since_ms..owed.until_ms).contains(start_ms) && step.due_ms <= now_ms;
             let is_retried = is_judged && !is_whole && now_ms - start_ms < RETRIED_FOR_MS;
-            step.shipped_ms = if is_retried { now_ms + RETRY_AFTER_MS } else { step.shipped_ms };
+            step.due_ms = if is_retried { now_ms + RETRY_AFTER_MS } else { step.due_ms };
             !is_judged || is_retried
         });
     }
@@ -150,6 +152,16 @@ mod tests {
         assert_eq!(owed(paused).0, [[90, 130], [130, 170], [170, 190]]);
         let cut_off = each_other(4..100, None).chain(each_other(100..200, Some(95))).chain(each_other(200..300, None));
         assert_eq!(owed(cut_off).0, [[90, 130], [130, 170], [170, 190]]);
+    }
+
+    #[test]
+    fn a_step_is_due_once_linking_has_passed_it_and_not_only_when_the_whole_backlog_is_done() {
+        let mut arrears = Arrears::since(30_000);
+        for (now_ms, sealed_ms) in [(400_000, 90_000), (404_000, 100_000)] {
+            arrears.note(Heard { sealed_ms, ..Heard::default() }, now_ms, 0);
+            arrears.hold(since_ms(now_ms - REACHES_MS[0]), true);
+        }
+        assert_eq!(arrears.due(404_000).map(|[owed, _]| owed.since_ms), Some(30_000));
     }
 
     #[test]
