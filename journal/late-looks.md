@@ -21,4 +21,7 @@ It is now followed in its own time, 40 s each round, and late looks wait for it.
 Each time both were declared, 6 to 15 s after the return, with their starts right to a second. Their ends were dated right too, once linking had caught up.
 At first an agent's steps waited until all that it had shipped was sealed, and so for the whole backlog. They are now due as soon as linking has passed them.
 
+**What an independent tester (a model) found.** Two hiccups in one late look passed for three steps of harm, which must now be neighbours. An outage that was shipped late was dropped if its service had a warning, which it now makes critical.
+Of six brief outages at once some were never told, since each declaration reset all suspicions. Only an end does that now.
+
 **Limits.** A late look does not know what was open at the time. An earlier bout of a service that has an incident now gets none of its own.

@@ -99,7 +99,8 @@ impl Accused {
     /// The same rules for a late look. Its traces are all in, so a second would see no more.
     pub fn was_an_incident(&self) -> bool {
         let has_failed = self.has_failed_requests && self.is_clear || self.is_certain;
-        self.felt_after_ms.is_some() && (has_failed || self.hot.len() >= LASTING_STEPS_MIN)
+        let mut runs = self.hot.chunk_by(|step, next| step.until_ms == next.since_ms);
+        self.felt_after_ms.is_some() && (has_failed || runs.any(|run| run.len() >= LASTING_STEPS_MIN))
     }
 }
 

@@ -265,7 +265,7 @@ fn sort_out<'a>(declared: &'a Charge, look: &Look, checks: &'a [Check]) -> (Vec<
 }
 
 /// `is_graver` if it was a warning, and requests are now proven to fail with it.
-fn revised(declared: &Charge, own: &Charge, is_foremost: bool, is_graver: bool) -> Option<Charge> {
+pub(super) fn revised(declared: &Charge, own: &Charge, is_foremost: bool, is_graver: bool) -> Option<Charge> {
     let is_new = |it: &&Harmed| declared.harmed.iter().all(|known| known.indicator != it.indicator);
     let harmed =
         Vec::from_iter(declared.harmed.iter().chain(own.harmed.iter().filter(is_new)).take(HARMED_MAX).cloned());

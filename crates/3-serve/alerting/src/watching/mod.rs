@@ -138,7 +138,11 @@ impl Findings {
             self.recovery_checks.entry(id).or_insert_with(|| RecoveryCheck::new(now_ms, now_ms));
         }
         if ongoing != self.ongoing {
-            (self.suspicions, self.company) = (REACHES_MS.map(Suspicion::new), BTreeSet::new());
+            self.company.clear();
+        }
+        // Those of a brief outage of several services must outlast the first one's declaration.
+        if !self.ongoing.iter().all(|id| ongoing.contains(id)) {
+            self.suspicions = REACHES_MS.map(Suspicion::new);
         }
         (self.looked_ms, self.ongoing) = (now_ms, ongoing);
     }

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reqpath_api::{Period, Problem};
-use reqpath_catalog::{AlertingCommand, Charge, EndReason, Incident, Routing};
+use reqpath_catalog::{AlertingCommand, Charge, EndReason, Incident, Routing, Severity};
 use tokio::time::Instant;
 
 use super::{Past, Watch};
 use crate::arrears::Arrears;
 use crate::echoes::{are_apart, covers, is_foremost};
 use crate::judge::{self, Accused, GRAIN_MS, REACHES_MS};
-use crate::recovery_check::RecoveryCheck;
+use crate::recovery_check::{RecoveryCheck, revised};
 use crate::slow_traces::slow_traces;
 use crate::{dating, overflow, service_labels};
 
@@ -35,6 +35,14 @@ impl Past {
     /// Whether the incident that stands for all further ones takes them in.
     fn is_overflowing(&self) -> bool {
         !self.has_room() && self.ongoing().any(|it| overflow::is_one(&it.charge))
+    }
+
+    /// Its service's incident, if that goes on and has woken nobody for these failures.
+    fn warning_of(&self, accused: &Accused) -> Option<&Incident> {
+        let is_warning =
+            |it: &Incident| it.routing.as_ref().is_some_and(|it| it.severities.last() == Some(&Severity::Warning));
+        let is_critical = accused.fails_for_sure() && accused.charge.severity() == Severity::Critical;
+        self.ongoing().find(|it| is_critical && it.charge.service == accused.charge.service && is_warning(it))
     }
 
     /// The incidents that went on at some time of a harm, give or take a step.
@@ -70,6 +78,10 @@ impl Watch {
             }
         }
         let Some((accused, seen)) = found else { return Ok(None) };
+        if let Some(Incident { id, charge, slow, .. }) = past.warning_of(&accused) {
+            let charge = Box::new(revised(charge, &accused.charge, true, true).unwrap_or(accused.charge));
+            return Ok(Some(AlertingCommand::Revise { id: *id, charge, slow: slow.clone(), end: None, is_news: true }));
+        }
         self.declare(accused, seen, past, now_ms).await.map(Some)
     }
 
@@ -135,11 +147,12 @@ impl Watch {
                 let is_its_own = it.fails_by_itself() && !it.kin.contains(&other.service);
                 other.service != charge.service && !overflow::is_one(other) && (it.stands_beside(other) || is_its_own)
             };
-            !self.is_known(past, it, now_ms) && past.beside(it).all(is_untold)
+            // An incident is followed only forwards, so it has not seen failures whose traces came late.
+            past.warning_of(it).is_some() || !self.is_known(past, it, now_ms) && past.beside(it).all(is_untold)
         });
         let is_due = |&at: &usize| is_foremost(&look.accused, at) && look.accused[at].was_an_incident();
         match (0..look.accused.len()).find(is_due) {
-            Some(_) if past.is_overflowing() => Ok(None),
+            Some(at) if past.is_overflowing() && past.warning_of(&look.accused[at]).is_none() => Ok(None),
             Some(at) => Ok(Some((look.accused.swap_remove(at), look.period))),
             None => {
                 arrears.settle(owed, look.is_whole, now_ms);

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqpath_alerting::{Past, Watch};
-use reqpath_catalog::{Alerting, AlertingCommand, Incident};
+use reqpath_catalog::{Alerting, AlertingCommand, Charge, Incident, Routing, Severity};
 use reqpath_records::Trace;
 use reqpath_store::MemoryTraces;
 use tokio::time::sleep;
 
 use super::replay::{Stage, second_of};
 use crate::scene::{Hop, hop, play};
+use crate::support::START_NS;
 
 const EVER: i64 = i64::MAX;
 
@@ -175,4 +176,46 @@ async fn failed_calls_that_nobody_feels_are_dated_from_their_first_step() {
     });
     let incidents = watched(&traces, promptly).await;
     assert_eq!((outline(&incidents), dates(&incidents[0])), (vec!["cache warning".into()], [50, 90]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_hiccups_that_one_late_look_holds_are_no_incident() {
+    let traces = play(0..200, |tick| [pay(tick, if tick < 1_000 { 88..92 } else { 118..122 }, 0..0)]);
+    let pace = |second| if (80..150).contains(&second) { Second::Passes } else { promptly(second) };
+    assert_eq!(outline(&watched(&traces, pace).await), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_a_late_look_finds_makes_its_services_warning_critical() {
+    let traces = play(0..460, |tick| [pay(tick, 385..EVER, 340..365)]);
+    let pace = |second| match second {
+        40..420 => Second::Passes,
+        _ => promptly(second),
+    };
+    let (store, stage) = (Arc::new(MemoryTraces::new(&traces)), Stage::begin());
+    let (mut watch, mut alerting) = (Watch::new(store, stage), Alerting::default());
+    let charge = Charge { service: "pay".into(), ..Charge::default() };
+    let routing = Some(Routing { severities: [Severity::Warning].into(), ..Routing::default() });
+    let since_ms = START_NS / 1_000_000 + 385_000;
+    for second in 1..450 {
+        sleep(Duration::from_secs(1)).await;
+        if second == 420 {
+            let (charge, routing) = (charge.clone(), routing.clone());
+            alerting.incidents.push_back(Incident { id: since_ms, since_ms, charge, routing, ..Incident::default() });
+        }
+        if pace(second) == Second::Looks {
+            let commands = watch.look_around(Past::of(&alerting)).await.unwrap();
+            commands.into_iter().for_each(|command| alerting.apply(command).unwrap());
+        }
+    }
+    assert_eq!(outline(&Vec::from_iter(alerting.incidents.into_iter().map(|it| (it, None)))), ["pay critical"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_six_brief_outages_at_once_is_named() {
+    const SERVICES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+    let fails = |tick| (460..490).contains(&tick);
+    let traces = play(0..90, |tick| SERVICES.map(|service| hop(service, "GET /", 5).failing_if(fails(tick))));
+    let incidents = watched(&traces, promptly).await;
+    assert!(incidents.len() == 5 && incidents[4].0.charge.headline.contains(", "), "{:?}", outline(&incidents));
 }
