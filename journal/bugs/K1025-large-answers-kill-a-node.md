@@ -10,7 +10,9 @@
 Export pages fit what is spare. Tempo's route gives a resource once for each batch. A turn now ends with its work, and not with its reader.
 The eight searches reach 292 MiB, the eight pages 242 MiB and the trace 206 MiB, and all are answered.
 
+**What failed.** At first one trace had to fit in a request's share. A tester (a model) found that 45,000 spans then stopped the export of a node of 256 MiB for good. A request that meets a large trace may now take what the node has free.
+
 **Cost.** On a node of 512 MiB a page has up to about 40,000 spans as JSON, and far fewer beside other readers. Long answers of Jaeger and Tempo state no length. Jaeger's `/api/v3/traces` repeats a resource for each trace.
 
 **Tests.** `pages_that_wait_for_their_readers_leave_room_for_a_whole_export_and_a_search`, `searches_that_do_not_fit_side_by_side_take_turns_and_are_whole`, `spans_that_came_together_share_one_copy_of_their_resource`,
-`a_question_keeps_its_turn_and_its_memory_while_it_computes_for_a_reader_who_has_left`.
+`a_question_keeps_its_turn_and_its_memory_while_it_computes_for_a_reader_who_has_left`, `a_trace_that_passes_a_requests_share_is_still_opened_found_and_exported`.

@@ -14,7 +14,7 @@ use reqpath_records::{Name, SpanId, Trace, TraceId};
 use reqpath_store::figures::{Beyond, Listener, Sheet, Site};
 use reqpath_store::{
     Committed, ExportPage, ExportQuery, Filter, KeyQuery, LinkedTraces, Operation, Partial, QueryError, Rollup,
-    RollupQuery, Sample, Search, SearchAnswer, TraceSummary, Traces, memory_bytes,
+    RollupQuery, Sample, Search, SearchAnswer, TraceSummary, Traces, bytes_to_reserve, memory_bytes,
 };
 use reqpath_traceql::{Query, Series, Steps};
 use rustc_hash::FxHashSet;
@@ -103,7 +103,8 @@ pub(crate) fn shown_bytes(trace: &Trace) -> usize {
 }
 
 fn charge<'a>(traces: impl IntoIterator<Item = &'a Trace>) -> Read<()> {
-    Ok(question::charge(traces.into_iter().map(|trace| memory_bytes(trace.spans.len())).sum())?)
+    let spans = traces.into_iter().map(|trace| trace.spans.len());
+    Ok(question::charge(bytes_to_reserve(&question::reservation().unwrap_or_default(), spans))?)
 }
 
 impl Reads {

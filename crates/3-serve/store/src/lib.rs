@@ -26,7 +26,7 @@ pub use pieces::Pieces;
 pub use plan::{Action, Job, Limits, plan};
 pub use query::{
     Backend, BlockStamp, Effort, Engine, Located, OUT_OF_TIME, Outcome, ReadError, Reader, RunStamp, Source, Summed,
-    Task, Warmed, digest_number, memory_bytes, round_grain_ns, settled_blocks,
+    Task, Warmed, bytes_to_reserve, digest_number, memory_bytes, round_grain_ns, settled_blocks,
 };
 pub use repeat::Pattern;
 pub use reqpath_segments::{

@@ -4,7 +4,7 @@
 //! refused lets go of what it has, and may try again.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +25,9 @@ const SMALL_SHARE: usize = 1;
 const CEILING_SHARE: usize = 24;
 /// They get this much however full the node is, or a long backlog would leave it without answers.
 const FLOOR_SHARE: usize = 1;
+/// For a request that cannot be made smaller. Refusing it for good would be worse than slowing linking for a moment.
+const INDIVISIBLE_SHARE: usize = 24;
+const INDIVISIBLE_CEILING_SHARE: usize = 30;
 
 const SMALL_BYTES_MAX: usize = 1 << 20;
 /// Stands in for a limit that is not known, and no larger one lends more.
@@ -69,6 +72,7 @@ struct Account {
     consumer: Consumer,
     /// It changes only under the ledger's lock.
     bytes: AtomicUsize,
+    is_indivisible: AtomicBool,
 }
 
 /// Gives its bytes back when it is dropped, so it belongs with the data and not with whoever waits for that.
@@ -98,7 +102,7 @@ impl MemoryBudget {
 
     /// The first of a new request's reservations. It is empty.
     pub fn open(&self, consumer: Consumer) -> Reservation {
-        let account = Account { budget: self.clone(), consumer, bytes: AtomicUsize::new(0) };
+        let account = Account { budget: self.clone(), consumer, bytes: 0.into(), is_indivisible: false.into() };
         Reservation { account: Some(Arc::new(account)), bytes: 0 }
     }
 
@@ -122,14 +126,21 @@ impl MemoryBudget {
     }
 }
 
+fn all_bytes(held: [Held; 2]) -> usize {
+    held[0].large_bytes + held[1].large_bytes
+}
+
+/// For all large requests, if the process is to stay under this share of its limit.
+fn room_under(share: usize, memory: Memory, held: [Held; 2]) -> usize {
+    // How much of what is reserved is resident already is not known. Half is taken to be.
+    let rest_bytes = (memory.used_bytes as usize).saturating_sub(all_bytes(held) / 2);
+    (memory.limit_bytes / 32 * share as u64).try_into().unwrap_or(usize::MAX).saturating_sub(rest_bytes)
+}
+
 /// What the consumer's large requests may hold together just now.
 fn large_bytes_max(memory: Memory, held: [Held; 2], consumer: Consumer) -> usize {
-    let all_bytes = held[0].large_bytes + held[1].large_bytes;
-    let others_bytes = all_bytes - held[consumer as usize].large_bytes;
-    // How much of what is reserved is resident already is not known. Half is taken to be.
-    let rest_bytes = (memory.used_bytes as usize).saturating_sub(all_bytes / 2);
-    let ceiling_bytes = (memory.limit_bytes / 32 * CEILING_SHARE as u64).try_into().unwrap_or(usize::MAX);
-    let all_bytes_max = ceiling_bytes.saturating_sub(rest_bytes).min(memory.thirty_seconds(ALL_SHARE));
+    let others_bytes = all_bytes(held) - held[consumer as usize].large_bytes;
+    let all_bytes_max = room_under(CEILING_SHARE, memory, held).min(memory.thirty_seconds(ALL_SHARE));
     let [least, most] = [FLOOR_SHARE, CONSUMER_SHARE].map(|share| memory.thirty_seconds(share));
     all_bytes_max.saturating_sub(others_bytes).clamp(least, most)
 }
@@ -148,15 +159,24 @@ impl Account {
         let mut held = ledger.held.lock();
         let before = self.bytes.load(Relaxed);
         let (after, mut own) = ((before - from_bytes).saturating_add(to_bytes), held[self.consumer as usize]);
-        if let Some(bytes_max) = memory.map(|it| it.thirty_seconds(REQUEST_SHARE)).filter(|&max| after > max) {
+        let share = if self.is_indivisible.load(Relaxed) { INDIVISIBLE_SHARE } else { REQUEST_SHARE };
+        if let Some(bytes_max) = memory.map(|it| it.thirty_seconds(share)).filter(|&max| after > max) {
             return Err(Shortage::TooLarge { mib: bytes_max >> 20 });
         }
         *own.of_request(before) -= before;
         *own.of_request(after) += after;
         if let Some(memory) = memory {
             let excess_bytes = own.small_bytes.saturating_sub(memory.thirty_seconds(SMALL_SHARE));
-            let is_kept_for_it = after <= SMALL_BYTES_MAX && excess_bytes == 0;
-            if !is_kept_for_it && own.large_bytes + excess_bytes > large_bytes_max(memory, *held, self.consumer) {
+            let fits = match after {
+                ..=SMALL_BYTES_MAX if excess_bytes == 0 => true,
+                // The others keep to their share, so there is one such request at a time.
+                _ if after > memory.thirty_seconds(REQUEST_SHARE) => {
+                    own.large_bytes - after <= memory.thirty_seconds(REQUEST_SHARE)
+                        && all_bytes(*held) + after - before <= room_under(INDIVISIBLE_CEILING_SHARE, memory, *held)
+                }
+                _ => own.large_bytes + excess_bytes <= large_bytes_max(memory, *held, self.consumer),
+            };
+            if !fits {
                 return Err(Shortage::Busy);
             }
         }
@@ -174,6 +194,11 @@ impl Reservation {
     /// An empty one of the same request.
     pub fn sibling(&self) -> Reservation {
         Reservation { account: self.account.clone(), bytes: 0 }
+    }
+
+    /// The request holds something large that has no parts, so it may pass its share, as far as the node has room.
+    pub fn mark_indivisible(&self) {
+        self.account.iter().for_each(|account| account.is_indivisible.store(true, Relaxed));
     }
 
     /// After a refusal it is as it was.
@@ -271,6 +296,23 @@ mod tests {
     fn a_full_node_lends_less_but_never_nothing() {
         let lent_mib = |used_mib| 2 * fill(&budget(used_mib), Consumer::Readers, 2).len();
         assert_eq!([200, 360, 500].map(lent_mib), [112, 46, 16]);
+    }
+
+    #[test]
+    fn one_indivisible_request_at_a_time_may_take_what_the_node_has_free() {
+        let take = |budget: &MemoryBudget, mib: usize| {
+            let mut reservation = budget.open(Consumer::Readers);
+            reservation.mark_indivisible();
+            reservation.try_grow(mib * MIB).map(|()| reservation)
+        };
+        let budget = &budget(200);
+        assert_eq!(
+            [385, 281].map(|mib| take(budget, mib).err()),
+            [Some(Shortage::TooLarge { mib: 384 }), Some(Shortage::Busy)]
+        );
+        let _held = (fill(budget, Consumer::Readers, 40), take(budget, 100).unwrap());
+        assert_eq!(take(budget, 100).err(), Some(Shortage::Busy));
+        assert_eq!(fill(budget, Consumer::Readers, 1).len(), 16);
     }
 
     #[test]

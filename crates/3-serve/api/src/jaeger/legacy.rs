@@ -13,7 +13,7 @@ use reqpath_otlp::proto::common::v1::any_value::Value as Attribute;
 use reqpath_otlp::{resource_attributes, span_id};
 use reqpath_records::{Instance, MILLISECOND_NS, Member, Name, SpanId, Trace, TraceId};
 use reqpath_store::RollupQuery;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use super::{Parameters, declaring, reserve_stream, span_kind, trace_id};
@@ -50,7 +50,10 @@ async fn operations(State(sources): Shared, Path(service): Path<String>) -> Resp
 }
 
 async fn trace(State(sources): Shared, keys: HashKeys, Path(id): Path<String>) -> Response {
-    reply(async { Ok([JaegerTrace::of(&sources.trace(trace_id(&id)?, &keys).await?, &[])]) }.await)
+    match async { sources.trace(trace_id(&id)?, &keys).await }.await {
+        Ok(trace) => reply(Ok([JaegerTrace::of(&trace, &[])])),
+        Err(problem) => reply(Err::<(), _>(problem)),
+    }
 }
 
 async fn traces(State(sources): Shared, keys: HashKeys, Query(parameters): Query<Parameters>) -> Response {
@@ -115,10 +118,11 @@ async fn edges(sources: &Sources, parameters: Parameters) -> Result<(Vec<Value>,
 }
 
 #[derive(Serialize)]
-struct JaegerTrace {
+struct JaegerTrace<'a> {
     #[serde(rename = "traceID")]
     trace_id: TraceId,
-    spans: Vec<JaegerSpan>,
+    #[serde(serialize_with = "serialize_spans")]
+    spans: &'a Trace,
     processes: BTreeMap<String, Process>,
     warnings: Vec<String>,
 }
@@ -191,8 +195,13 @@ fn process_id(instance: Instance) -> String {
     format!("p{:x}", instance.stable_hash())
 }
 
-impl JaegerTrace {
-    fn of(trace: &Trace, search_partial_because: &[String]) -> Self {
+/// One at a time, since each takes more room than its text.
+fn serialize_spans<S: Serializer>(trace: &Trace, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq((0..trace.spans.len()).map(|index| JaegerSpan::of(trace, index)))
+}
+
+impl<'a> JaegerTrace<'a> {
+    fn of(trace: &'a Trace, search_partial_because: &[String]) -> Self {
         let mut processes = BTreeMap::new();
         for member @ Member { instance, .. } in trace.spans.iter().map(|placed| placed.span.member()) {
             let process = || Process { service_name: instance.service(), tags: tags(resource_attributes(member)) };
@@ -200,7 +209,7 @@ impl JaegerTrace {
         }
         JaegerTrace {
             trace_id: trace.id,
-            spans: (0..trace.spans.len()).map(|index| JaegerSpan::of(trace, index)).collect(),
+            spans: trace,
             processes,
             warnings: search_partial_because
                 .iter()

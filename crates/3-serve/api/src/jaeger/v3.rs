@@ -8,13 +8,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use reqpath_otlp::{Links, Messages, resource_spans, spans_of, texts};
+use reqpath_platform::question;
 use reqpath_records::{Name, Trace};
 use serde_json::{Value, json};
 
 use super::{Parameters, declaring, reserve_stream, trace_id};
 use crate::HashKeys;
 use crate::problem::{Path, Problem, Query};
-use crate::reads::Unread;
+use crate::reads::{Unread, shown_bytes};
 use crate::sources::{Shared, Sources};
 use crate::streaming::{encoded, json_list};
 
@@ -81,17 +82,19 @@ async fn traces(State(sources): Shared, keys: HashKeys, Query(parameters): Query
         return Err(Problem::not_found("No traces found").into());
     }
     reserve_stream(&traces).await?;
-    Ok(declaring(&partial_because, otlp(traces)))
+    Ok(declaring(&partial_because, otlp(traces).await?))
 }
 
 async fn trace(State(sources): Shared, keys: HashKeys, Path(id): Path<String>) -> Answer<Response> {
-    Ok(otlp(vec![sources.trace(trace_id(&id)?, &keys).await?]))
+    Ok(otlp(vec![sources.trace(trace_id(&id)?, &keys).await?]).await?)
 }
 
-fn otlp(traces: Vec<Trace>) -> Response {
+async fn otlp(traces: Vec<Trace>) -> Result<Response, Problem> {
+    // A trace is converted whole before it is encoded.
+    question::charge_patiently(traces.iter().map(shown_bytes).max().unwrap_or(0)).await?;
     let links = Messages::default().link(&traces);
     let resources = traces.into_iter().flat_map(move |trace| resources_of(trace, &links));
-    json_list(r#"{"result":{"resourceSpans":["#.into(), resources, "]}}")
+    Ok(json_list(r#"{"result":{"resourceSpans":["#.into(), resources, "]}}"))
 }
 
 /// Jaeger UI's schema allows neither an empty parent nor a null status. Captured text cannot match here, since its

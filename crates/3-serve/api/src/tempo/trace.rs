@@ -14,6 +14,7 @@ use reqpath_otlp::proto::resource::v1::Resource;
 use reqpath_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Status, TracesData};
 use reqpath_otlp::sdk::SdkSpan;
 use reqpath_otlp::{Links, resource_spans, span_id, spans_of, text};
+use reqpath_platform::question;
 use reqpath_records::{SpanId, Trace, TraceId};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -22,6 +23,7 @@ use super::Answer;
 use crate::HashKeys;
 use crate::jaeger::{trace_id, warnings};
 use crate::problem::{Path, Problem};
+use crate::reads::shown_bytes;
 use crate::sources::{Shared, Sources};
 use crate::v1::{Placed, TraceView, family_of};
 
@@ -67,6 +69,8 @@ async fn find(sources: &Sources, keys: &HashKeys, id: &str) -> Result<Found, Pro
         }
         trace => family_of(sources, trace?).await,
     };
+    // It is converted to a view and then to OTLP.
+    question::charge_patiently(shown_bytes(&family.traces[0])).await?;
     let (view, mut notes) = (family.view(), warnings(&family.traces[0]));
     notes.extend(view.parts_left_out.then(|| "Linked traces may be missing.".into()));
     let placed = sources.placed_in(&family.traces, id).await;

@@ -36,9 +36,13 @@ impl Backend for Small {
 }
 
 fn node() -> (Router, MemoryBudget) {
+    node_with(&traffic(0..1_000, |_, usual| usual))
+}
+
+fn node_with(traces: &[reqpath_records::Trace]) -> (Router, MemoryBudget) {
     let budget = MemoryBudget::new(|| Memory { used_bytes: 0, limit_bytes: LIMIT_BYTES as u64 });
     let store = Small(MemoryTraces::new([]), budget.clone());
-    traffic(0..1_000, |_, usual| usual).chunks(500).for_each(|commit| store.0.add(commit));
+    traces.chunks(500).for_each(|commit| store.0.add(commit));
     (reqpath_api::router(Arc::new(Engine::over(store)), Arc::new(Cluster::default())), budget)
 }
 
@@ -57,6 +61,17 @@ async fn json(node: &Router, address: &str) -> Value {
     serde_json::from_str(&text).unwrap()
 }
 
+async fn exported(node: &Router) -> Vec<String> {
+    let (mut after, mut lines, mut is_caught_up) = (String::new(), Vec::new(), false);
+    while !is_caught_up {
+        let page = ask(node, &format!("/api/v1/export?limit=200000{after}")).await;
+        after = format!("&after={}", page.headers()["reqpath-next"].to_str().unwrap());
+        is_caught_up = page.headers()["reqpath-caught-up"] == "true";
+        lines.extend(text(page).await.lines().map(String::from));
+    }
+    lines
+}
+
 #[tokio::test]
 async fn pages_that_wait_for_their_readers_leave_room_for_a_whole_export_and_a_search() {
     let (node, _) = node();
@@ -64,13 +79,7 @@ async fn pages_that_wait_for_their_readers_leave_room_for_a_whole_export_and_a_s
     for _ in 0..6 {
         assert_eq!(unread.push_mut(ask(&node, "/api/v1/export?limit=200000").await).status(), StatusCode::OK);
     }
-    let (mut after, mut lines, mut is_caught_up) = (String::new(), Vec::new(), false);
-    while !is_caught_up {
-        let page = ask(&node, &format!("/api/v1/export?limit=200000{after}")).await;
-        after = format!("&after={}", page.headers()["reqpath-next"].to_str().unwrap());
-        is_caught_up = page.headers()["reqpath-caught-up"] == "true";
-        lines.extend(text(page).await.lines().map(String::from));
-    }
+    let lines = exported(&node).await;
     assert_eq!((lines.len(), std::collections::BTreeSet::from_iter(&lines).len()), (TRACES, TRACES));
     assert_eq!(json(&node, "/api/traces?limit=500").await["data"].as_array().unwrap().len(), 500);
     let unread_bytes: usize = join_all(unread.into_iter().map(text)).await.iter().map(String::len).sum();
@@ -88,6 +97,24 @@ async fn searches_that_do_not_fit_side_by_side_take_turns_and_are_whole() {
     let first: Value = serde_json::from_str(&first).unwrap();
     assert_eq!(first["data"].as_array().unwrap().len(), 2_000);
     assert!(others.iter().all(|other| other["data"].as_array().unwrap().len() == 2_000));
+}
+
+#[tokio::test]
+async fn a_trace_that_passes_a_requests_share_is_still_opened_found_and_exported() {
+    let mut traces = traffic(990..1_000, |_, usual| usual);
+    let large = &mut traces[50];
+    let call = large.spans.pop().unwrap();
+    for number in 0..9_000 {
+        let copy = large.spans.push_mut(call.clone());
+        (copy.span.id, copy.parent) = (reqpath_records::SpanId((1 << 40) + number), Some(0));
+    }
+    let (id, spans) = (large.id, large.spans.len());
+    let (node, _) = node_with(&traces);
+    for route in ["", "/tree"] {
+        assert_eq!(json(&node, &format!("/api/v1/traces/{id}{route}")).await["spans"].as_array().unwrap().len(), spans);
+    }
+    assert_eq!(json(&node, "/api/traces?limit=500").await["data"].as_array().unwrap().len(), 100);
+    assert_eq!(exported(&node).await.len(), 100);
 }
 
 #[tokio::test]

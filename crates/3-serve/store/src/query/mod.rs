@@ -46,7 +46,7 @@ pub use digest::{Warmed, digest_number};
 pub use locator::{Located, RunStamp};
 pub use reader::{ReadError, Reader, Source};
 pub(crate) use recount::Strides;
-pub use reserve::memory_bytes;
+pub use reserve::{bytes_to_reserve, memory_bytes};
 pub use task::{Effort, Outcome, Task};
 
 /// How far a root may begin outside the trace that caused it.

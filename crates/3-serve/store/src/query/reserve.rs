@@ -13,6 +13,19 @@ use crate::format::rows::Row;
 const SPAN_BYTES: usize = size_of::<PlacedSpan>() + 96;
 /// How much larger an outcome is in memory than in a message, roughly.
 const DECODED_BYTES_PER_BYTE: usize = 8;
+/// One this large may alone take a request past its share of a small node.
+const LARGE_TRACE_SPANS: usize = 2_000;
+
+/// Of traces with so many spans each, which are to be reserved here. A trace is never cut, so a large one may pass the
+/// request's share.
+pub fn bytes_to_reserve(memory: &Reservation, spans: impl Iterator<Item = usize>) -> usize {
+    let large = |&spans: &usize| {
+        if spans >= LARGE_TRACE_SPANS {
+            memory.mark_indivisible();
+        }
+    };
+    spans.inspect(large).map(memory_bytes).sum()
+}
 
 /// Of one decoded trace with so many spans.
 pub fn memory_bytes(spans: usize) -> usize {
@@ -37,7 +50,7 @@ impl Outcome {
 
     /// Before their traces are decoded.
     pub(super) fn reserve_for(&mut self, rows: &[Row]) -> Result<(), ReadError> {
-        let more_bytes: usize = rows.iter().map(|row| memory_bytes(row.summary.spans as usize)).sum();
+        let more_bytes = bytes_to_reserve(&self.memory, rows.iter().map(|row| row.summary.spans as usize));
         let reserved = self.memory.try_resize(self.memory_bytes() + more_bytes);
         reserved.map_err(|shortage| ReadError::Unreachable(self.shortage.insert(shortage).to_string()))
     }
@@ -70,7 +83,8 @@ impl Task {
             return Ok(self.refused(segments, shortage));
         }
         let outcome = decode()?;
-        Ok(match memory.try_resize(outcome.memory_bytes()) {
+        let traces_bytes = bytes_to_reserve(&memory, outcome.traces.iter().map(|(_, trace)| trace.spans.len()));
+        Ok(match memory.try_resize(traces_bytes + outcome.tallies.memory_bytes()) {
             Ok(()) => Outcome { memory, ..outcome },
             Err(shortage) => self.refused(segments, shortage),
         })
