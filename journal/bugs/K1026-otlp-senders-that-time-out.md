@@ -1,4 +1,4 @@
-# K1026: oTLP senders that timed out stopped captured traces, or killed the node
+# K1026: OTLP senders that timed out stopped captured traces, or killed the node
 
 **Found by** an independent tester (a model).
 
