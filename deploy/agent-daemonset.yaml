@@ -20,7 +20,7 @@ spec:
       tolerations: [{ operator: Exists }]
       containers:
         - name: agent
-          image: registry.example.com/reqpath:0.3.0
+          image: registry.example.com/reqpath:0.3.1
           command: [reqpath, agent, --to, "https://node-1:7700,https://node-2:7700,https://node-3:7700", --spool, /spool]
           env:
             - name: REQPATH_HOST
