@@ -218,7 +218,7 @@ impl Grounds<'_> {
             finding: self.accuse(harm),
             is_failing: !is_of_time(harm),
             is_clear: culprit.is_clear(),
-            is_certain: self.evidence_loader.fleet.are_failures_certain(harm),
+            is_certain: self.evidence_loader.fleet.are_failures_certain(harm) && !self.may_be_a_bystander(harm),
             is_felt: harm.symptom != Symptom::FailedCalls,
             hot: self.evidence_loader.each_of(harm.hot()).collect(),
             last_calm: self
@@ -234,6 +234,12 @@ impl Grounds<'_> {
             harm: harm.clone(),
         };
         self.harms().map(suspect).collect()
+    }
+
+    /// Whether it fails no more than it did, while another's failures can be why its entries do.
+    fn may_be_a_bystander(&self, Harm { culprit, .. }: &Harm) -> bool {
+        culprit.doubts().any(|it| it == Doubt::Unchanged)
+            && self.harms().any(|it| it.symptom == Symptom::Failures && it.culprit.party != culprit.party)
     }
 
     fn harms(&self) -> impl Iterator<Item = &Harm> {

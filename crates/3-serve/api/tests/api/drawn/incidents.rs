@@ -593,3 +593,26 @@ async fn a_dead_agent_pages_only_if_more_of_its_hosts_calls_fail_than_did() {
         assert_eq!(Vec::from_iter(incidents.iter().map(|it| second_of(it.id) > 280)), vec![true; expected]);
     }
 }
+
+/// From 80 s on, the calls of `cart`, whose agent is silent, count as requests. `hints` has always failed three in ten.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_page_for_steady_errors_beside_anothers_outage() {
+    let mut traces = play(0..130, |tick| {
+        let fails = (700..980).contains(&tick);
+        let calls =
+            [hop("hints", "GET /hints", 2).failing_if(tick % 10 < 3), hop("pay", "POST /", 2).failing_if(fails)];
+        let cart = hop("cart", "POST /carts", 2).failing_if(fails);
+        let web = |cart| hop("web", "GET /", 1).calling([cart]).failing_if(fails);
+        let roots = if tick < 800 {
+            vec![web(cart.calling(calls))]
+        } else {
+            [&[web(cart.without_callee())][..], &calls].concat()
+        };
+        [roots.clone(), roots].concat()
+    });
+    let reason = Reason { code: "peer_unproven".into(), subject: Some("cart".into()) };
+    traces[1_600..].iter_mut().for_each(|it| it.reasons = vec![reason]);
+    let incidents = watched(&traces, false).await.incidents;
+    let services = Vec::from_iter(incidents.iter().map(|it| &*it.charge.service));
+    assert!(services.contains(&"pay") && !services.contains(&"hints"), "{services:?}");
+}
