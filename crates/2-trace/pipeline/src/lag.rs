@@ -1,8 +1,10 @@
 //! The lag: the age of the oldest batch that should be in traces by now, and is not. Answers go by it to say whether they
 //! may lack traces, so it errs on the long side.
 
+use std::collections::VecDeque;
+
 use reqpath_catalog::{Lag, State};
-use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, MILLISECOND_NS};
+use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS};
 
 use crate::host_states::{HostState, Stored};
 use crate::pipeline::Pipeline;
@@ -13,6 +15,25 @@ const LINKED_LATE_NS: i64 = 6500 * MILLISECOND_NS;
 
 fn was_linked_late(batch: &Stored) -> bool {
     batch.due_ns.saturating_sub(batch.cut_ns) > LINKED_LATE_NS
+}
+
+/// From when a worker catches up until the traces that waited for it are being sealed, on any worker.
+const GATHERING_NS: i64 = SECOND_NS;
+
+/// The times of an assembler's last steps, each with the horizon's age as it began. A worker that has not heard one peer
+/// for a while is the only one to know of it, and the traces that waited are on their way only once it has caught up.
+#[derive(Default)]
+pub(crate) struct HorizonAges(VecDeque<(i64, i64)>);
+
+impl HorizonAges {
+    pub fn note(&mut self, horizon_ns: i64, now_ns: i64) {
+        while self.0.pop_front_if(|(at_ns, _)| now_ns - *at_ns > GATHERING_NS).is_some() {}
+        self.0.push_back((now_ns, now_ns.saturating_sub(horizon_ns)));
+    }
+
+    fn most_ns(&self, now_ns: i64) -> i64 {
+        self.0.iter().filter(|(at_ns, _)| now_ns - at_ns <= GATHERING_NS).map(|it| it.1).fold(0, i64::max)
+    }
 }
 
 impl HostState {
@@ -72,7 +93,18 @@ impl Pipeline {
         let age_ns = now_ns - self.sealing.oldest_horizon_ns().unwrap_or_else(|| self.assembled.lock().slowest_ns);
         let is_fleet_cut_off = self.context.catalog.read(State::is_fleet_cut_off);
         let overdue_ns = self.assembled.lock().overdue_since_ns.map_or(0, |ns| now_ns.saturating_sub(ns));
-        let lag = of_host_states.max(Lag { backlog_ns: age_ns.max(overdue_ns), cluster_ns: age_ns });
+        let recent_ns = self.assembled.lock().horizon_ages.most_ns(now_ns);
+        let lag = of_host_states.max(Lag { backlog_ns: age_ns.max(overdue_ns).max(recent_ns), cluster_ns: age_ns });
         if is_fleet_cut_off { Lag { cluster_ns: 0, ..lag } } else { lag }
     }
+}
+
+#[test]
+fn a_worker_that_has_caught_up_owns_up_to_its_wait_for_a_second_more() {
+    let mut ages = HorizonAges::default();
+    let mut after_step = |horizon_ms, now_ms| {
+        ages.note(horizon_ms * MILLISECOND_NS, now_ms * MILLISECOND_NS);
+        ages.most_ns(now_ms * MILLISECOND_NS) / MILLISECOND_NS
+    };
+    assert_eq!([after_step(0, 7500), after_step(7450, 7600), after_step(8450, 8550)], [7500, 7500, 150]);
 }

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::context::{Context, SharedAssembler};
+use crate::lag::HorizonAges;
 use crate::linking::{HostStates, Spares};
 use crate::receipt::SealedOrdinals;
 use crate::seal_queue::SealQueue;
@@ -58,6 +59,7 @@ pub(crate) struct Assembled {
     pub view: u64,
     pub horizon_ns: i64,
     pub slowest_ns: i64,
+    pub horizon_ages: HorizonAges,
     /// See [`Assembler::overdue_since_ns`].
     pub overdue_since_ns: Option<i64>,
     pub held_spans: u64,

@@ -75,6 +75,8 @@ impl Pipelines {
     pub async fn accounts(&self, position: u64) -> Accounts {
         let (Some(main), began) = (self.lease.backlog_pipeline(), Instant::now()) else { return Accounts::default() };
         let silent_servers = main.assembled.lock().silent_servers.clone();
+        // The others answer at once, and know nothing yet of the traces that this one lets go on while it waits here.
+        let lag_as_asked = main.lag(Lag::default(), self.context.catalog.now_ns());
         loop {
             let is_patient = began.elapsed() < BLOB_WAIT;
             let is_done = |host_states: &HostStates| {
@@ -85,7 +87,7 @@ impl Pipelines {
             if let Some(host_states) = Some(main.host_states.lock()).filter(|host_states| is_done(host_states)) {
                 let now_ns = self.context.catalog.now_ns();
                 let accounts = Accounts::of(&host_states, position, now_ns);
-                return Accounts { lag: main.lag(accounts.lag, now_ns), silent_servers, ..accounts };
+                return Accounts { lag: main.lag(accounts.lag, now_ns).max(lag_as_asked), silent_servers, ..accounts };
             }
             if began.elapsed() > ANSWER_LIMIT || !is_patient && self.has_blobs_out_of_reach() {
                 return Accounts::default();
