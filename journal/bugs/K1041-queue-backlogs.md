@@ -11,7 +11,7 @@
 **Scene.** `incidents/caught_up_worker_is_paged_again`. One run ended:
 
 ```
-no message has waited over 0.03 s since the worker caught up; it has had 1 new incidents
+no message has waited over 0.10 s since the worker caught up; it has had 1 new incidents
 ```
 
 ## K1042
@@ -23,7 +23,7 @@ no message has waited over 0.03 s since the worker caught up; it has had 1 new i
 **Scene.** `incidents/growing_backlog_is_declared_over`. One run ended:
 
 ```
-251 messages wait, and more each second; 2 of 3 incidents have ended
+256 messages wait, and more each second; 3 of 3 incidents have ended
 ```
 
 ## K1043
@@ -35,7 +35,7 @@ no message has waited over 0.03 s since the worker caught up; it has had 1 new i
 **Scene.** `incidents/renamed_worker_pages_as_stopped`. One run ended:
 
 ```
-all 561 messages were processed; 1 incidents
+all 517 messages were processed; 1 incidents
 ```
 
 ## K1044
@@ -47,5 +47,5 @@ all 561 messages were processed; 1 incidents
 **Scene.** `verdicts/slow_mail_api_blames_the_front_door`. One run ended:
 
 ```
-35 of 35 verdicts on the late messages name shop
+34 of 34 verdicts on the late messages name shop
 ```

@@ -24,8 +24,8 @@
 **Scenes.** `verdicts/optional_callee_is_surely_named`, `verdicts/callers_own_slowness_is_put_on_its_callee`. One run of each ended:
 
 ```
-[failing, sure=True; 2501 of 2501 failed] hints is where 100% of 2,501 failures began.
-[slow, sure=True; 0 of 2361 failed] hints adds 353 ms to the average request.  That is >99.9% of all added time, and the largest part is in GET /hints. It shows as trouble in orders.
+[failing, sure=True; 2464 of 2464 failed] hints is where 100% of 2,464 failures began.
+[slow, sure=True; 0 of 2324 failed] hints adds 353 ms to the average request.  That is >99.9% of all added time, and the largest part is in GET /hints. It shows as trouble in orders.
 ```
 
 ## U24
@@ -37,7 +37,7 @@
 **Scene.** `verdicts/all_clear_beside_new_404s`. One run ended:
 
 ```
-[calm, sure=True; 0 of 3786 failed]  No request is failing or slower than before.  None of 3,786 requests failed.
+[calm, sure=True; 0 of 3977 failed]  No request is failing or slower than before.  None of 3,977 requests failed.
 ```
 
 ## K1040
@@ -49,5 +49,5 @@
 **Scene.** `incidents/demo_merges_its_faults`. One run ended:
 
 ```
-the demos' incidents last [[-4, 20, 30, 20], [-6, 20, 30, 20], [-8, 79, 20]] s
+the demos' incidents last [[0, 20, 81], [0, 90, 20], [174]] s
 ```

@@ -35,7 +35,7 @@
 **Scene.** `traces/silent_host_behind_a_nat`. One run ended:
 
 ```
-399 traces of 400 requests lack a stored side, and are complete and sure
+376 traces of 400 requests lack a stored side, and are complete and sure
 ```
 
 ## N18
@@ -47,7 +47,7 @@
 **Scene.** `traces/three_agents_under_one_name`. One run ended:
 
 ```
-68 callees deny their stored calls, and 0 complete traces lack a side, of 900 requests
+69 callees deny their stored calls, and 0 complete traces lack a side, of 900 requests
 ```
 
 ## K242
@@ -59,5 +59,5 @@
 **Scene.** `traces/delayed_copies_split_requests`. One run ended:
 
 ```
-19 calls of 2760 requests are parted from their stored callees
+10 calls of 2760 requests are parted from their stored callees
 ```

@@ -36,7 +36,7 @@ the day's map has 722 calls, and `route` lists 0 callers; `Last seen` is 48 h be
 
 ```
 20 of 30 answers lack the callee with no mark
-49 of 300 trees lack their stored callee with no mark
+58 of 300 trees lack their stored callee with no mark
 ```
 
 ## K1107

@@ -36,7 +36,7 @@ every minute had 60 requests, and the last point says 5
 **Scenes.** `reads/traceql_denies_exported_trace_id`, `reads/negation_matches_missing_fields`, `reads/long_query_refused`. One run of each ended:
 
 ```
-{ trace:id = "ac9d530505cb91d30a066cb74b5a0e5b" } finds 0 of 1
+{ trace:id = "5529f28b4654aa48cfb0713950a8f45f" } finds 0 of 1
 { !(span.http.response.status_code = 200) } finds 50 of 50 requests, where Tempo finds none
 a query of 8090 bytes: reqpath: the path and query are over the limit of 8192 bytes
 ```
@@ -96,7 +96,7 @@ it exits with 0: Done.
 
 ## K1114
 
-**How it shows.** As a new cluster's first agents arrive, answers say that linking is decades behind. Seven messages mislead.
+**How it shows.** In a new cluster's first seconds, answers say that linking is decades behind. Seven messages mislead.
 
 - The manual gives five standard deviations for "clearly changed", but five events are added to that bar.
 - `search --id` says "never seen" of a stored id in a log line (K1111).
@@ -111,6 +111,6 @@ it exits with 0: Done.
 **Scenes.** `reads/new_cluster_is_decades_behind`, `reads/misspelt_service_gets_no_suggestion`. One run of each ended:
 
 ```
-an answer says that linking is 1799616416 s behind
+an answer says that linking is 1799619140 s behind
 Nothing was seen of check, 2026-09-21 14:13:20 to 14:14:20 UTC.
 ```

@@ -1,4 +1,4 @@
-# K1213, K1216, K1218: a restore, `init` and `remove` go wrong at their edges
+# K1213, K1218: a restore, `init` and `remove` go wrong at their edges
 
 **Found by** an independent tester (a model). No fix has been tried yet. Causes are from reading, and none is confirmed by a fix.
 
@@ -11,19 +11,7 @@
 **Scene.** `operations/restore_onto_small_disks_cannot_accept_loss`. One run ended:
 
 ```
-no restore: reqpath: cannot store a blob: node 6: the disk is full, but for its reserve; node 4: the peer refused: the disk is full, but for its reserve; node 5: the peer refused: the disk is full, but for its reserve
-```
-
-## K1216
-
-**How it shows.** When `init` brings back missing files, a node loses its zone and the witness becomes an ordinary node. Two copies in one site are then enough for an acknowledgement, and nothing warns.
-
-**Cause.** `authority.credentials` keeps only the addresses. The zone and the witness come from the present run's arguments (`cli/src/init.rs`).
-
-**Scene.** `operations/init_brings_files_back_without_their_zones`. One run ended:
-
-```
-node 2 of east has the zone None, and the witness holds 105490 bytes of blobs
+no restore: reqpath: cannot store a blob: node 6: the disk is full, but for its reserve; node 5: the peer refused: the disk is full, but for its reserve; node 4: the peer refused: the disk is full, but for its reserve
 ```
 
 ## K1218

@@ -1,6 +1,6 @@
-# K1243, K1233, K1239, K1244, K1245, K1246: what the fixes of 0.3.1 have left
+# K1243, K1233, K1239, K1244, K1071, K1247, K1248, K1249, K1250, K1245, K1246: what the fixes of 0.3.1 have left
 
-**Found by** an independent tester (a model), or in making those fixes. No fix has been tried yet for these cases.
+**Found by** independent testers (models), or in making those fixes. No fix has been tried yet for these cases.
 
 ## K1243
 
@@ -39,6 +39,50 @@ the call is `SELECT walrus`, with the statement `SELECT id FROM {0a56da}.{0a56da
 **How it shows.** A host can capture for a while though its rules say off: until a large set with that switch has come, or after a restart while Kubernetes' API server is down, if that is its zone's first set.
 
 **Cause.** See [K1066](K1066-off-comes-undone.md).
+
+**Test.** There is none yet.
+
+## K1071
+
+**How it shows.** A withdrawn token works again if copies of all data folders are put back, and every machine is new or has rebooted.
+
+**Cause.** No node then holds a byte that differs from an ordinary restart. See [K1071](K1071-withdrawn-token-came-back.md).
+
+**Scene.** `access/withdrawn_token_works_after_a_reboot`. One run ended:
+
+```
+the withdrawn operator's token gets 200
+```
+
+## K1247
+
+**How it shows.** In one storm with a witness, a request of 6 s that ended just before a site's loss was sealed 20 s late, and answers lacked it meanwhile with no mark. It may be new in 0.3.1.
+
+**Cause.** Not traced. It showed in two runs of two, and not in one of 0.3.0.
+
+**Test.** There is none yet.
+
+## K1248
+
+**How it shows.** If a worker's calls to the other zone begin to fail while that whole zone is benched, its traces wait until the bench ends. That is from reading.
+
+**Cause.** Nobody then complains of the cut. See [K1001](K1001-blobs-in-one-site.md).
+
+**Test.** There is none yet.
+
+## K1249
+
+**How it shows.** On a shared HTTP/2 connection, a span has no place and its tree no mark if its SDK ignored the header, or if it has none and ends over 0.5 s late. A span with no header, port or `host.name`, from a replica with no agent, can show under another request of its route.
+
+**Cause.** Nothing else tells which request is its own. See [K1101](K1101-wrong-links-confirmed-by-sdk.md).
+
+**Test.** There is none yet.
+
+## K1250
+
+**How it shows.** Of one SDK's trace, what lies beyond 16 MiB cannot be read, and the answer says so. Spans that 0.3.0 merged expire only with the newest of their parcel.
+
+**Cause.** A look-up has no pages, and those parcels have no dates. See [K1010](K1010-shortened-retention-keeps-sdk-spans.md).
 
 **Test.** There is none yet.
 

@@ -1,18 +1,14 @@
 # N5, K952, K1217: some memory follows no limit
 
-**Found by** an independent tester (a model). The project already knew of N5, K952. Causes are from reading unless figures are given, and none is confirmed by a fix.
+**Found by** an independent tester (a model). The project already knew of N5, K952. These are still open. Causes are from reading unless figures are given.
 
 ## N5
 
-**How it shows.** Labels over a day with a million pods take 13 to 31 s on four cores. Making that day's digests takes up to 1 GiB, whatever the node's limit. A pod that has gone keeps 21 kB for minutes, so 400 new pods a second kill nodes of 512 MiB again and again.
+**How it shows.** Labels over a day with a million pods take 13 to 31 s on four cores. Making that day's digests takes up to 1 GiB, whatever the node's limit.
 
-**Cause.** What a pod holds has not been traced. Nothing evicts it, or the digests, by the node's limit.
+**Cause.** Nothing bounds the making of digests. [Short-lived pods](N5-short-lived-pods-kill-nodes.md) no longer kill nodes.
 
-**Scene.** `memory/short_lived_pods_kill_the_nodes`. One run ended:
-
-```
-4 kills for memory, the first after 50400 requests; the lag reached 52 s, and a node 508 MiB of 512
-```
+**Test.** There is none yet.
 
 ## K952
 
@@ -39,5 +35,5 @@ With a limit of 600 MiB, a sampling allocator found 313 MiB live of 470 resident
 **Scene.** `operations/backup_and_restore_pass_the_memory_limit`. One run ended:
 
 ```
-with a limit of 256 MiB the node had 144 before, 320 in the backup and 327 in the restore
+with a limit of 256 MiB the node had 128 before, 332 in the backup and 357 in the restore
 ```

@@ -23,7 +23,7 @@ at 300 ms, 1971 of 1971 requests are late, and 64018 of 79861 spans are in trace
 **Scene.** `cluster/far_sites_drain_slowly_and_go_late_again`. One run ended:
 
 ```
-at 130 ms the lag is over 10 s until 58 s after the return, and 284 of 3603 later requests are late
+at 130 ms the lag is over 10 s until 49 s after the return, and 260 of 3664 later requests are late
 ```
 
 ## K1226
@@ -35,7 +35,7 @@ at 130 ms the lag is over 10 s until 58 s after the return, and 284 of 3603 late
 **Scene.** `cluster/far_nodes_are_shown_down`. One run ended:
 
 ```
-at 140 ms, 5 of 45 statuses show a sound node as down
+at 140 ms, 1 of 44 statuses show a sound node as down
 ```
 
 ## K1224

@@ -20,7 +20,11 @@ of 200 spans, 0 are stored and 0 counted as dropped
 
 **Cause.** Ingest cannot tell them from repeats, and does not refuse them (`ingest/src/recall.rs`). A second holder made it rarer.
 
-**Test.** There is none yet.
+**Scene.** `data/reverted_batches_pass_for_repeats`. One run ended:
+
+```
+6 of 30 acknowledged requests are not stored
+```
 
 ## N9
 

@@ -7,6 +7,7 @@ import http.client
 import os
 import random
 import re
+import struct
 import subprocess
 import threading
 import time
@@ -157,6 +158,11 @@ class Cluster:
             raise Unjudged((self.folder / "load.log").read_text())
         return at
 
+    def settle(self, limit_s=60, needed=True):
+        return until(
+            "the load has ended", limit_s, lambda: all(it.poll() is not None for it in self.loads), needed
+        ) and until("nothing is pending", limit_s, lambda: self.status().get("ledger", {}).get("pending") == 0, needed)
+
     def watch(self, every_s=5):
         """Keeps the status of each second in `rows`, and prints some."""
 
@@ -187,6 +193,75 @@ class Cluster:
                 return round(sum(value or 0 for series in found["metric"]["series"] for value in series["values"]))
             time.sleep(1)
         raise Unjudged(f"no count: {found and found['coverage']}")
+
+
+def varint(value):
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + varint(value >> 7)
+
+
+def field(number, data):
+    return varint(number << 3 | 2) + varint(len(data)) + data
+
+
+def attribute(key, value):
+    return field(1, key.encode()) + field(2, field(1, value.encode()))
+
+
+def otlp_body(spans, spans_a_trace=4, resource_attributes=20, statement_bytes=0):
+    """What an SDK or a collector sends: spans of about 400 bytes, of a process in a pod. Returns it and its traces'
+    ids.
+    """
+    word, now, rows, ids = lambda size: random.randbytes(size // 2).hex(), time.time_ns(), [], []
+    resource = b"".join(
+        field(1, attribute(key, value))
+        for key, value in [
+            ("service.name", "checkout"),
+            *((f"k8s.pod.label.key{i}", word(30)) for i in range(resource_attributes)),
+        ]
+    )
+    usual = b"".join(
+        field(9, attribute(key, value))
+        for key, value in [
+            ("http.request.method", "GET"),
+            ("http.route", "/orders/{id}"),
+            ("url.scheme", "https"),
+            ("server.address", "checkout.shop.svc.cluster.local"),
+            ("user_agent.original", "shop-app/4.2 (phone)"),
+            ("network.protocol.version", "1.1"),
+            ("thread.name", "request-worker-17"),
+        ]
+    )
+    for i in range(spans):
+        if is_root := i % spans_a_trace == 0:
+            ids.append(random.randbytes(16))
+            root = random.randbytes(8)
+        rows.append(
+            field(
+                2,
+                field(1, ids[-1])
+                + field(2, root if is_root else random.randbytes(8))
+                + (b"" if is_root else field(4, root))
+                + field(5, b"GET /orders/{id}")
+                + bytes([0x30, 2 if is_root else 3])
+                + struct.pack("<BQBQ", 0x39, now - 10**7, 0x41, now)
+                + usual
+                + field(9, attribute("url.path", "/orders/" + word(16)))
+                + (field(9, attribute("db.query.text", word(statement_bytes))) if statement_bytes else b""),
+            )
+        )
+    return field(1, field(1, resource) + field(2, field(1, field(1, b"http")) + b"".join(rows))), [
+        it.hex() for it in ids
+    ]
+
+
+def post_otlp(cluster, n, body, timeout_s=10, is_gzip=False, kind="x-protobuf"):
+    return cluster.ask(
+        n,
+        "/v1/traces",
+        timeout_s,
+        body,
+        {"Content-Type": f"application/{kind}"} | ({"Content-Encoding": "gzip"} if is_gzip else {}),
+    )
 
 
 def run_agents(cluster, hosts, make):

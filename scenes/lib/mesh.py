@@ -173,6 +173,12 @@ class Receiver:
         server.handle_error = lambda *_: None  # A caller may hang up.
         threading.Thread(target=server.serve_forever, daemon=True).start()
 
+    def alerts(self, **labels):
+        """As an Alertmanager: when each alert with these labels came, and the alert."""
+        return [
+            (it["at"], alert) for it in self.got for alert in it["body"] if labels.items() <= alert["labels"].items()
+        ]
+
 
 class Request:
     """A request that is being served. `now` is in seconds from the start of the traffic."""

@@ -31,7 +31,7 @@ def scene():
     backup.terminate()
     if backup.wait() == 0:
         raise Unjudged("the backup ended before it could be broken off")
-    rig.must("cluster", "retention", "--disk-budget", "60MB", "--accept-data-loss")
+    rig.must("cluster", "retention", "--disk-budget", "12MB", "--accept-data-loss")
     for second in range(1, 151):
         time.sleep(1)
         if all(rig.ask(n, "/ready")[0] == 200 for n in (1, 2, 3)):

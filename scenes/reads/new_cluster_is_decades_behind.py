@@ -1,26 +1,25 @@
-"""As a new cluster's first agents arrive, no answer may say that linking is over an hour behind.
+"""In a new cluster's first seconds, no answer may say that linking is over an hour behind.
 
-That lasts only a moment, so ten clusters are begun in turn. With --control they get no agent.
+That lasts only a moment, so up to ten clusters are begun in turn. With --control each is asked only after 4 s.
 """
 
+import os
 import re
-import shutil
+import tempfile
 import time
 
-from lib.records import Cluster, spawn
-from lib.sandbox import CONTROL, REQPATH, main
+from lib.records import Cluster
+from lib.sandbox import CONTROL, FOLDER, main
 
 
 def worst_lag_s():
-    cluster, said, end = Cluster(), "", time.time() + 4
-    load = None if CONTROL else spawn("sim", REQPATH, "sim", "shop", "--seconds", 10, "--to", cluster.to)
-    while time.time() < end:
+    os.chdir(tempfile.mkdtemp(dir=FOLDER))
+    cluster, said = Cluster(), ""
+    time.sleep(4 * CONTROL)
+    for _ in range(100):
         said += str(cluster.get("/api/v1/traces", limit=1).get("coverage"))
         time.sleep(0.02)
-    if load:
-        load.kill()
     cluster.kill(1)
-    shutil.rmtree("node-1")
     return max(map(int, re.findall(r"linking is (\d+) s behind", said)), default=0)
 
 

@@ -1,5 +1,5 @@
 """A worker calls a mail API that has no agent. That becomes slow, so the worker's queue grows. The entry service's
-requests take 8 ms in place of 3 meanwhile, as on a busy machine. The verdict puts the late messages down to that
+requests take 20 ms in place of 3 meanwhile, as on a busy machine. The verdict puts the late messages down to that
 service, which it takes "to lie behind" the mail API.
 
 With --control the entry service keeps its speed.
@@ -28,7 +28,7 @@ import redis, uuid
 queue = redis.Redis()
 def answer(request):
     request.path == "/checkout" and queue.lpush("jobs", uuid.uuid4().hex)
-    time.sleep(0.008 if os.path.exists("busy") else 0.003)
+    time.sleep(0.02 if os.path.exists("busy") else 0.003)
     return 200
 """
 
@@ -52,8 +52,8 @@ def scene():
         late += [finding] * ("messages" in finding["headline"])
         time.sleep(2)
     assert late
-    wrong = [it for it in late if it["place"]["service"] == "shop"]
-    print((wrong or late)[-1]["place"]["service"], (wrong or late)[-1]["headline"])
+    wrong = [it for it in late if (it["place"] or {}).get("service") == "shop"]
+    print((wrong or late)[-1]["place"], (wrong or late)[-1]["headline"])
     print(f"{len(wrong)} of {len(late)} verdicts on the late messages name shop")
     return bool(wrong)
 

@@ -1,31 +1,6 @@
-# K1070, K1071, N2, N3, U26: a credential outlives its withdrawal, or gives too much
+# N2, N3, U26: a credential outlives its withdrawal, or gives too much
 
 **Found by** an independent tester (a model). The project already knew of N2, N3, U26. No fix has been tried yet, beyond what 0.3.0 has. Causes are from reading, and none is confirmed by a fix.
-
-## K1070
-
-**How it shows.** A request that was begun before its token was withdrawn can still give an order, however long it takes to send it.
-
-**Cause.** The caller is checked only before the body is read (`access/src/gate.rs`).
-
-**Scene.** `access/withdrawn_token_still_gives_an_order`. One run ended:
-
-```
-traces were kept for 21600 s, and for 600 s after an order 70 s past its token's withdrawal
-```
-
-## K1071
-
-**How it shows.** A withdrawn token works again after `abandon-missing` on a node that missed the withdrawal, or after copies of all data folders are put back.
-
-**Cause.** Only a restore ends named tokens (`catalog/src/restore.rs`). Nodes may be unable to tell that all their folders were put back.
-
-**Scenes.** `access/override_revives_a_withdrawn_token`, `access/withdrawn_token_works_again`. One run of each ended:
-
-```
-the withdrawn token reads with 200, and its order is obeyed
-the withdrawn operator's token gets 200
-```
 
 ## N2
 
