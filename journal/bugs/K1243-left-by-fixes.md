@@ -1,4 +1,4 @@
-# K1243, K1233, K1239, K1244, K1071, K1247, K1248, K1249, K1250, K1245, K1246: what the fixes of 0.3.1 have left
+# K1243, K1233, K1239, K1244, K1071, K1247, K1248, K1249, K1250, K1263, K1264, K1245, K1246: what the fixes of 0.3.1 have left
 
 **Found by** independent testers (models), or in making those fixes. No fix has been tried yet for these cases.
 
@@ -83,6 +83,22 @@ the withdrawn operator's token gets 200
 **How it shows.** Of one SDK's trace, what lies beyond 16 MiB cannot be read, and the answer says so. Spans that 0.3.0 merged expire only with the newest of their parcel.
 
 **Cause.** A look-up has no pages, and those parcels have no dates. See [K1010](K1010-shortened-retention-keeps-sdk-spans.md).
+
+**Test.** There is none yet.
+
+## K1263
+
+**How it shows.** An earlier outage whose traces come late gets no incident of its own, if its service has a critical one by then. Readers' questions can also hold up the watch, as they share its slots for tasks.
+
+**Cause.** See [K1031](K1031-slow-looks-miss-an-outage.md).
+
+**Test.** There is none yet.
+
+## K1264
+
+**How it shows.** After a node's crash, its hosts' long requests can show as lag, which withholds the all-clear.
+
+**Cause.** Not traced. An orderly move no longer does so (K1033).
 
 **Test.** There is none yet.
 
