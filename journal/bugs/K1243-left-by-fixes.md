@@ -8,7 +8,11 @@
 
 **Cause.** Its requests look like those of a machine that took its address. See [N10](N10-dead-agent-is-forgotten.md).
 
-**Test.** There is none yet.
+**Scene.** `traces/host_behind_a_virtual_ip_is_forgotten`, for the virtual IP. One run ended:
+
+```
+after 65 minutes, 118 of 118 traces that lack orders are complete and sure, with no note
+```
 
 ## K1233
 
@@ -40,7 +44,11 @@ the call is `SELECT walrus`, with the statement `SELECT id FROM {0a56da}.{0a56da
 
 **Cause.** See [K1066](K1066-off-comes-undone.md).
 
-**Test.** There is none yet.
+**Scene.** `access/zones_first_rules_are_missed`, for the zone's first set. One run ended:
+
+```
+470 spans were stored from a machine whose zone has `capture = false`
+```
 
 ## K1071
 
@@ -76,7 +84,11 @@ the withdrawn operator's token gets 200
 
 **Cause.** Nothing else tells which request is its own. See [K1101](K1101-wrong-links-confirmed-by-sdk.md).
 
-**Test.** There is none yet.
+**Scene.** `reads/sdk_span_on_a_shared_connection_has_no_place`, for the span that ends late. One run ended:
+
+```
+10 of 10 trees lack their SDK's span, with no mark
+```
 
 ## K1250
 
@@ -84,7 +96,11 @@ the withdrawn operator's token gets 200
 
 **Cause.** A look-up has no pages, and those parcels have no dates. See [K1010](K1010-shortened-retention-keeps-sdk-spans.md).
 
-**Test.** There is none yet.
+**Scene.** `reads/large_sdk_trace_is_cut`, for the 16 MiB. One run ended:
+
+```
+167 of 200 spans are given, with the status PARTIAL
+```
 
 ## K1263
 
@@ -108,7 +124,11 @@ the withdrawn operator's token gets 200
 
 **Cause.** See [K1087](K1087-old-mqtt-connections.md).
 
-**Test.** There is none yet.
+**Scene.** `agent/one_way_sends_leave_no_mark`, for MQTT. One run ended:
+
+```
+200 of 200 requests lack their call; 179 of those are complete and rated 0.9 or more
+```
 
 ## K1246
 
@@ -116,4 +136,8 @@ the withdrawn operator's token gets 200
 
 **Cause.** See [K1039](K1039-long-requests-page-as-a-hang.md) and [K1048](K1048-dead-agent-pages.md).
 
-**Test.** There is none yet.
+**Scene.** `verdicts/dead_agent_puts_a_sound_callee_in_the_overview`, for the dead agent. One run ended:
+
+```
+10 of 10 overviews name hints
+```

@@ -48,7 +48,11 @@
 
 **Cause.** Nothing observes which message a call is for, so ratings are capped at 0.7.
 
-**Test.** There is none yet.
+**Scene.** `agent/orderly_consumer_of_batches_is_unsure`, for the consumer that keeps the order. One run ended:
+
+```
+of 600 links, 600 are right, and 0 of those are sure
+```
 
 ## U16
 

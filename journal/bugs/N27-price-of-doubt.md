@@ -16,7 +16,11 @@
 
 **Cause.** Stated lengths are not learned, so a push cannot be ruled out early.
 
-**Test.** There is none yet.
+**Scene.** `agent/first_calls_in_an_unread_protocol_are_unproven`. One run ended:
+
+```
+5 of 60 plain calls are unproven
+```
 
 ## N34
 

@@ -48,7 +48,11 @@
 
 **Cause.** A process's youth is counted in requests, and not in seconds (`link/src/track_record/worst_case.rs`).
 
-**Test.** There is none yet.
+**Scene.** `traces/requests_are_sure_without_their_late_calls`. One run ended:
+
+```
+15 of 60 requests lack their call; 13 of those are complete and sure
+```
 
 ## N20
 
