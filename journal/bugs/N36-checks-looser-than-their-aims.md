@@ -23,3 +23,11 @@
 **Cause.** Bounds were set from results, and not from aims.
 
 **Test.** There is none yet.
+
+## New checks that second readers found too weak
+
+| Check | It misses |
+| --- | --- |
+| The lag in the scenarios with two sites | Every node being benched or down, since those report no lag, and spans left unsealed behind a moving horizon |
+| The standstill in the scenarios with backlogs | A stop of under about 24 s that follows a long starved step. Those seeds also miss K1013's race, which only unit tests catch |
+| The scene of N6 | A lost span beside a doubled one, as it compares only totals |
